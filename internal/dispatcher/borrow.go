@@ -267,6 +267,8 @@ func (d *Dispatcher) isBetterOffHere(t *task, spare int) bool {
 	switch {
 	case !t.pool.Holds(t.need):
 		return false
+	case w.terms == message.ForStarved:
+		return spare > 0 || d.now-w.since >= starvedAtLender
 	case w.terms != message.ForRetry:
 		// Its build must not lose its place in this line for one that may move more slowly.
 		_, inLine := w.build.shareIn(t.pool).Front()

@@ -126,6 +126,9 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		}
 		p.Work.guesses.tick()
 	}
+	if everySecond {
+		d.tellHoldings()
+	}
 	d.settleFailures()
 	d.dropOrphans()
 }

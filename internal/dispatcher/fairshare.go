@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -13,37 +14,26 @@ import (
 // slot has waited for starvedAfter, that user's waiting builds are starved. A starved build takes slots from whoever
 // is furthest beyond a fair share, until its user has one. It stays starved, so that it need not wait so long again
 // for each step of a chain, unless a step of its own is stopped. Invariants:
-//   - A fair share is an equal part of the busy slots, among the users who hold or wait for any, whatever their priorities.
+//   - A fair share is an equal part of the busy slots, in all cells, among the users who hold or wait for any,
+//     whatever their priorities.
 //   - Whoever holds one slot is never beyond it.
 //   - No step is stopped that the starved user needs, or that a build of a higher priority does.
 //   - A lower priority that is within its floor loses nothing.
-const starvedAfter = 30 * time.Second
+const (
+	starvedAfter = 30 * time.Second
+	// Cells hear of each other's stops a second late, so those in which users are hungry take turns, in the order of
+	// their numbers. Otherwise they could together take a user's every slot.
+	cellsTurn, mostTurns = 2 * time.Second, 5
+	longestHunger        = starvedAfter + mostTurns*cellsTurn
+	// starvedAtLender is how long a step waits for another cell to make room for it.
+	starvedAtLender = 5 * time.Second
+)
 
 // A hunger is a time in which a user has had steps in line and no slot.
 type hunger struct {
 	since  time.Duration
 	served uint64 // see queue.User.Served
 }
-
-// holdings are the busy slots of a pool, by user.
-type holdings struct {
-	of    map[string]int // those who only wait are listed too
-	total int
-}
-
-func holdingsIn(p *pool) *holdings {
-	h := &holdings{of: map[string]int{}}
-	for u := range p.Work.queue.Users() {
-		if u.Held() > 0 || u.BuildsWaiting() > 0 {
-			h.add(u.Name, u.Busy())
-		}
-	}
-	return h
-}
-
-func (h *holdings) add(user string, slots int) { h.of[user], h.total = h.of[user]+slots, h.total+slots }
-
-func (h *holdings) isBeyondShare(slots int) bool { return slots > 1 && slots*len(h.of) > h.total }
 
 // A claimer is a build with its next step, which is in line or has a builder kept for it.
 type claimer struct {
@@ -75,18 +65,34 @@ func claimersIn(p *pool) (all []claimer) {
 	return slices.DeleteFunc(all, func(c claimer) bool { return c.next() == nil })
 }
 
+// patienceIn returns for how long a user must have been hungry.
+func (tm *term) patienceIn(p *pool) time.Duration {
+	turns := 0
+	for _, peer := range tm.peers {
+		turns += count(peer.number < tm.config.Cell && peer.holdingsOf(p).Hungry)
+	}
+	return starvedAfter + time.Duration(min(turns, mostTurns))*cellsTurn
+}
+
 // findStarved notes who waits without a slot. It returns the starved builds that wait, in the order of their turns.
 func (as *assigner) findStarved(p *pool, h *holdings) (starved []claimer) {
-	hungry := map[*userInPool]hunger{}
+	hungry, patience, elsewhere := map[*userInPool]hunger{}, as.patienceIn(p), map[string]bool{}
+	for _, peer := range as.peers {
+		for _, id := range peer.holdingsOf(p).Starved {
+			elsewhere[id] = true
+		}
+	}
 	for _, c := range claimersIn(p) {
 		if u := c.share.User(); h.of[u.Name] == 0 {
 			wait, known := p.Work.hungry[u]
 			if !known || wait.served != u.Served() {
 				wait = hunger{as.now, u.Served()}
 			}
-			hungry[u], c.share.Build.starved = wait, c.share.Build.starved || as.now-wait.since >= starvedAfter
+			if hungry[u] = wait; !c.share.Build.starved && as.now-wait.since >= patience {
+				c.share.Build.starved, p.Work.starved = true, append(p.Work.starved, c.share)
+			}
 		}
-		if c.share.Build.starved {
+		if c.share.Build.starved = c.share.Build.starved || elsewhere[c.share.Build.id]; c.share.Build.starved {
 			starved = append(starved, c)
 		}
 	}
@@ -105,7 +111,8 @@ func (as *assigner) relieveStarved(p *pool) {
 		p.Work.hungry = nil
 		return
 	}
-	w := &shareWarrant{preemptor: as.room, holdings: holdingsIn(p)}
+	w := &shareWarrant{preemptor: as.room}
+	w.count(p)
 	starved := as.findStarved(p, w.holdings)
 	if len(starved) == 0 {
 		return
@@ -128,13 +135,19 @@ func (as *assigner) relieve(c claimer, w *shareWarrant) bool {
 	hasRoom := func(b *builder) bool { return t.fits(b) && !as.isShyOf(t, b) }
 	wait, hungry := p.Work.hungry[user]
 	// The first step may be wider than a fair share, or it could never run.
-	first := hungry && w.of[user.Name] == 0 && as.now-wait.since >= starvedAfter
-	if slices.ContainsFunc(p.Free, hasRoom) || !first && w.isBeyondShare(w.of[user.Name]+t.need.Slots) {
+	first := hungry && w.of[user.Name] == 0 && as.now-wait.since >= as.patienceIn(p)
+	// Other cells are taking their parts of the user's share meanwhile.
+	exceeds := func(h *holdings) bool { return (h.of[user.Name]+t.need.Slots)*len(w.of) > h.total }
+	if slices.ContainsFunc(p.Free, hasRoom) || !first && (exceeds(w.holdings) || exceeds(w.own)) &&
+		w.of[user.Name]+t.need.Slots > 1 {
 		return false
 	}
 	w.claimer, w.first = s, first
 	b := w.builderFor(t)
 	if b == nil {
+		if first && c.kept == nil && !t.lent {
+			as.askForStarved(t, s, w.holdings)
+		}
 		return false
 	}
 	b = as.room.clear(b, t, w)
@@ -143,17 +156,43 @@ func (as *assigner) relieve(c claimer, w *shareWarrant) bool {
 	}
 	s.Serve()
 	as.lease(t, s, b, false)
-	w.holdings = holdingsIn(p)
+	w.count(p)
 	return true
+}
+
+// askForStarved sends t to the cell with the most slots of users who are beyond a fair share, if there is one.
+func (bd *board) askForStarved(t *task, s *share, farm *holdings) {
+	var lender *peer
+	most := 0
+	for _, p := range bd.peers {
+		slots := 0
+		for _, held := range p.holdingsOf(t.pool).Users {
+			slots += held.Slots * count(farm.isBeyondShare(farm.of[held.User]))
+		}
+		if slots > most && p.greeted && t.holdersIn(p) > 0 {
+			lender, most = p, slots
+		}
+	}
+	if lender != nil {
+		bd.ask(t, message.ForStarved)
+		bd.request(t, lender, s.Build.build)
+		farm.add(s.User().Name, t.need.Slots) // so that its other builds ask for no more
+	}
 }
 
 // A shareWarrant covers the steps of users who are beyond a fair share.
 type shareWarrant struct {
 	*preemptor
-	*holdings
-	running map[string][]*attempt // by user, oldest first
-	claimer *share
-	first   bool // its user has waited starvedAfter for this step, which may take others below their shares
+	*holdings                       // in the whole farm
+	own       *holdings             // in this cell
+	running   map[string][]*attempt // by user, oldest first
+	claimer   *share
+	first     bool // its user has waited starvedAfter for this step, which may take others below their shares
+}
+
+func (w *shareWarrant) count(p *pool) {
+	w.own = holdingsIn(p)
+	w.holdings = w.withPeers(w.own, p)
 }
 
 func (w *shareWarrant) list(p *pool) {

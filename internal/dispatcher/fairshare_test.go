@@ -169,3 +169,52 @@ func TestSmallBuildsDoNotStarveALargeOneOfTheSameUser(t *testing.T) {
 		t.Fatal("the small builds have not had every other turn")
 	}
 }
+
+// hang fills each builder of a region with one user's steps that never end.
+func (r *region) hang(users ...string) {
+	r.runTime, r.stops = time.Hour, true
+	for i, h := range r.hands {
+		name := fmt.Sprint(users[i], i)
+		r.submit(h.cell, name, users[i], wire.Normal, series(name+".", h.slots)...)
+	}
+	r.pass(2 * time.Second)
+}
+
+func (r *region) wantHeld(want string) {
+	r.t.Helper()
+	held := map[string]int{}
+	for _, h := range r.hands {
+		for _, run := range h.running {
+			held[string(run.lease.GetStepName()[:1])]++
+		}
+	}
+	if got := strings.TrimPrefix(fmt.Sprint(held), "map"); got != want {
+		r.t.Fatalf("the slots are held by %s, want %s", got, want)
+	}
+}
+
+func TestFairSharesAreJudgedForAllCellsTogether(t *testing.T) {
+	for name, test := range map[string]struct {
+		slots   int
+		holders []string
+		waiting []int // ada's steps in each cell
+		want    string
+	}{
+		"one slot in each cell":            {1, []string{"hog", "hog", "hog"}, []int{1, 0, 0}, "[a:1 h:2]"},
+		"a waiter in each cell":            {1, []string{"hog", "hog", "hog"}, []int{1, 1, 1}, "[a:1 h:2]"},
+		"none to stop in the step's cell":  {1, []string{"modest", "hog", "hog"}, []int{1, 0, 0}, "[a:1 h:1 m:1]"},
+		"a share that spans the cells":     {4, []string{"hog", "hog", "hog"}, []int{9, 9, 9}, "[a:6 h:6]"},
+		"nobody has more than a slot":      {1, []string{"x", "y", "z"}, []int{1, 1, 1}, "[x:1 y:1 z:1]"},
+		"the user holds a slot in another": {1, []string{"hog", "hog", "ada"}, []int{1, 0, 0}, "[a:1 h:2]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, 1, []int{test.slots}, []int{test.slots}, []int{test.slots})
+			r.hang(test.holders...)
+			for i, steps := range test.waiting {
+				r.submit(r.cells[i], "waiter", "ada", wire.Normal, series(fmt.Sprint("a in ", i, " "), steps)...)
+			}
+			r.pass(45 * time.Second)
+			r.wantHeld(test.want)
+		})
+	}
+}

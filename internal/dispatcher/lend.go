@@ -168,6 +168,12 @@ func (d *Dispatcher) meetsTerms(t *task, terms message.LoanTerms) bool {
 	case message.ForRetry:
 		t.shyUntil = d.now + longestShyness // its home cell knows when it has waited long enough
 		return t.hasUntried()
+	case message.ForStarved:
+		if t.pool.Work.hungry == nil {
+			t.pool.Work.hungry = map[*userInPool]hunger{}
+		}
+		t.pool.Work.hungry[s.User()] = hunger{d.now - longestHunger, s.User().Served()}
+		return true
 	case message.ForBackup:
 		at := slices.IndexFunc(t.pool.Free, func(b *builder) bool {
 			return t.startsOn(b) && t.spoiledBy(b) == 0 && b.IsPunctual() && !b.IsStarved() && !t.pool.Overloaded()

@@ -33,6 +33,7 @@ type region struct {
 	trace   map[step.ID]*step.Entry
 	images  []*wire.PlatformImage
 
+	stops    bool // are expected, so a builder may hear of a lease just before it hears whose slot that takes
 	runTime  time.Duration
 	fails    func(name string, run int) bool // or nil
 	starts   map[string]int
@@ -270,7 +271,7 @@ func (r *region) obey(h *hand, orders *wire.LeaderMessage) {
 	for _, run := range h.running {
 		used += int(run.lease.GetSlots())
 	}
-	if used > h.slots {
+	if used > h.slots && !r.stops {
 		r.t.Fatalf("%s has %d slots, and steps for %d", h.name, h.slots, used)
 	}
 }

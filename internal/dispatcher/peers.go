@@ -20,10 +20,11 @@ const greetingPatience = 10 * time.Second
 
 // A peer is another cell.
 type peer struct {
-	number    int
-	connected bool
-	outbox    *message.Loans
-	called    bool // the present stream has had its RollCall
+	number                 int
+	connected              bool
+	outbox                 *message.Loans
+	called                 bool              // the present stream has had its RollCall
+	holdings, toldHoldings *message.Holdings // its own, and this cell's, on the present stream
 	asLender
 	asHome
 }
@@ -75,6 +76,7 @@ func (d *Dispatcher) DisconnectPeer(cell int) {
 	d.loseLender(p)
 	d.loseHome(p)
 	p.connected, p.called, p.outbox = false, false, nil
+	p.holdings, p.toldHoldings = nil, nil
 }
 
 // HearPeer takes the next message of the present stream to another cell.
@@ -85,6 +87,9 @@ func (d *Dispatcher) HearPeer(cell int, loans *message.Loans) {
 	}
 	if loans.Census != nil {
 		d.takeCensus(p, loans.Census)
+	}
+	if loans.Holdings != nil {
+		p.holdings = loans.Holdings
 	}
 	d.hearHome(p, loans)
 	d.hearLender(p, loans)

@@ -33,6 +33,7 @@ type poolWork struct {
 	unstoppable      int                    // slots; likewise
 	relieved         time.Duration          // when a step of a starved build last ended; likewise
 	hungry           map[*userInPool]hunger // see fairshare.go
+	starved          []*share               // that have been found so here, and some that are no longer
 	paced            []*share               // passed over until the next tick, or until they have more steps
 	parked           []*task                // oldest first
 	delays           delays                 // since it last had none parked

@@ -89,6 +89,7 @@ type Result struct {
 // News is what has happened since a build last looked.
 type News struct {
 	Answers []*step.Answer
+	Members []step.GroupAnswer
 	Images  map[string]content.Digest // not nil if a platform has got its image
 }
 
@@ -110,6 +111,9 @@ type World interface {
 	Facts() uint64
 	// Want passes wants to the dispatcher, which answers each once.
 	Want(wants []step.Want)
+	// WantGroups is Want for members of groups, which are answered in News.Members. The build may be waiting for some
+	// of those steps already, and then gets an answer for each time that it has asked.
+	WantGroups(groups []step.GroupWant)
 	// Expect passes hints to the dispatcher, which may ignore them.
 	Expect(upcoming []step.Upcoming)
 	// Move passes moves to the ledger. They may be lost.
@@ -329,6 +333,13 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if groups := g.Groups; len(groups) > 0 && !urgent {
+		g.Groups = nil
+		if err := b.keeper.BeforeRun(ctx, nil, groups); err != nil {
+			return err // the graph starts again, or the build ends
+		}
+		b.world.WantGroups(groups)
+	}
 	b.lookedUpAt = b.world.Facts()
 	if err := g.Resolver.LookUp(b.world.Lookup); err != nil {
 		return err
@@ -392,7 +403,7 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 	if len(wants) == 0 {
 		return nil
 	}
-	err := b.keeper.BeforeRun(ctx, wants)
+	err := b.keeper.BeforeRun(ctx, wants, nil)
 	if err == nil {
 		b.world.Want(wants)
 		return nil
@@ -452,6 +463,12 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		}
 		delete(b.lapsable, answer.ID)
 		b.graph.Resolver.Answer(answer)
+	}
+	for _, answer := range news.Members {
+		if len(answer.Missing) > 0 {
+			missing, heldUp = append(missing, answer.Missing...), answer.ID
+		}
+		b.graph.Resolver.AnswerMember(answer)
 	}
 	if b.graph.Ended() {
 		return nil

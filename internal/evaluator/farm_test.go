@@ -53,6 +53,7 @@ type farm struct {
 	retained       []content.Ref
 	slowCache      bool // other builds go on while one fetches or retains
 	fetched, wants int
+	members        int // that have been wanted in groups
 	mostWants      int // of one build, past which it is told to wait; 0 is no limit, and -1 allows none
 
 	decoded    map[content.Ref]*content.Directory
@@ -68,12 +69,15 @@ type run struct {
 type build struct {
 	content.Store
 	farm     *farm
+	commit   *model.Value
 	request  evaluator.Request
 	resume   func() (struct{}, bool)
 	yield    func(struct{}) bool
 	stop     func()
 	progress evaluator.Progress
-	wants    int // unanswered
+	wants    int              // unanswered
+	alone    map[step.ID]bool // those of them that are in no group
+	grouped  map[step.ID]askedInGroups
 	waiting  bool
 	woken    bool
 	news     evaluator.News
@@ -82,6 +86,11 @@ type build struct {
 
 	holds, occupied int64 // now, and at most
 	upcoming        []step.Upcoming
+}
+
+type askedInGroups struct {
+	members []step.GroupAnswer
+	alone   bool // too
 }
 
 func newFarm(tb testing.TB, seed uint64, programs ...*model.Program) *farm {
@@ -105,7 +114,7 @@ func (f *farm) put(value *model.Value) {
 func (f *farm) submit(sealed *model.Value, adjust ...func(*evaluator.Request)) *build {
 	f.put(sealed)
 	f.index++
-	b := &build{Store: &f.store, farm: f, request: evaluator.Request{
+	b := &build{Store: &f.store, farm: f, commit: sealed, request: evaluator.Request{
 		Recipe: sealed.Ref, AcceptedIndex: f.index, Images: map[string]content.Digest{step.DefaultPlatform: image},
 	}}
 	for _, change := range adjust {
@@ -129,7 +138,7 @@ func (f *farm) submit(sealed *model.Value, adjust ...func(*evaluator.Request)) *
 func (f *farm) move() bool {
 	f.builds = slices.DeleteFunc(f.builds, func(b *build) bool { return b.result != nil })
 	ready := slices.DeleteFunc(slices.Clone(f.builds), func(b *build) bool {
-		return b.waiting && !b.woken && b.news.Answers == nil && b.news.Images == nil
+		return b.waiting && !b.woken && b.news.Answers == nil && b.news.Members == nil && b.news.Images == nil
 	})
 	if len(ready)+len(f.running) == 0 {
 		return false
@@ -150,8 +159,22 @@ func (f *farm) complete(i int) {
 	f.running = slices.Delete(f.running, i, i+1)
 	answer := f.execute(r.Want)
 	for _, b := range r.waiters {
-		b.news.Answers, b.wants = append(b.news.Answers, answer), b.wants-1
+		b.hear(answer)
 	}
+}
+
+// hear gives an answer to all who have asked for it.
+func (b *build) hear(answer *step.Answer) {
+	asked, grouped := b.grouped[answer.ID]
+	if b.wants--; !grouped || asked.alone {
+		b.news.Answers = append(b.news.Answers, answer)
+	}
+	for _, member := range asked.members {
+		member.Answer = answer
+		b.news.Members = append(b.news.Members, member)
+	}
+	delete(b.grouped, answer.ID)
+	delete(b.alone, answer.ID)
 }
 
 func (f *farm) finish() {
@@ -374,7 +397,51 @@ func (b *build) Matches(keys []content.Digest) ([]step.ID, error) {
 
 func (b *build) Full() bool { return b.farm.mostWants != 0 && b.wants > max(b.farm.mostWants, 0) }
 
+// WantGroups passes on the members that the build does not wait for yet, as a shard does.
+func (b *build) WantGroups(groups []step.GroupWant) {
+	if b.grouped == nil {
+		b.grouped = map[step.ID]askedInGroups{}
+	}
+	var wants []step.Want
+	for _, g := range groups {
+		for place := range g.Mask.Places {
+			want := g.Group.Wants[place]
+			asked, again := b.grouped[want.ID]
+			if !again && !b.alone[want.ID] {
+				wants = append(wants, want)
+			}
+			asked.members = append(asked.members, step.GroupAnswer{Group: g.Group, Place: place})
+			asked.alone = asked.alone || b.alone[want.ID]
+			b.grouped[want.ID] = asked
+			b.farm.members++
+		}
+	}
+	// Members are not looked up, so the dispatcher's own look may find their entries.
+	b.pass(slices.DeleteFunc(wants, func(want step.Want) bool {
+		entry := b.farm.trace[want.ID]
+		if entry != nil {
+			b.wants++
+			b.hear(&step.Answer{ID: want.ID, Entry: entry})
+		}
+		return entry != nil
+	}))
+}
+
 func (b *build) Want(wants []step.Want) {
+	if b.alone == nil {
+		b.alone = map[step.ID]bool{}
+	}
+	b.pass(slices.DeleteFunc(wants, func(want step.Want) bool {
+		asked, grouped := b.grouped[want.ID]
+		if b.alone[want.ID] = true; grouped {
+			asked.alone = true
+			b.grouped[want.ID] = asked
+		}
+		return grouped
+	}))
+}
+
+func (b *build) pass(wants []step.Want) {
 	f := b.farm
 	f.wants, b.wants = f.wants+len(wants), b.wants+len(wants)
 	if f.dispatch != nil {

@@ -31,6 +31,9 @@ func TestEachBuildGoesByTheRulesFromBeforeIt(t *testing.T) {
 			if workspaces {
 				project := model.NewProject(f.random, false)
 				f.programs, next = project.Program, project.Commit
+			} else if seed%5 == 2 {
+				code := model.NewCodebase(f.random, false)
+				f.programs, next = code.Program, code.Commit
 			}
 			expected, listed := map[*build]model.Expectation{}, map[*build][]query.Line{}
 			commit := next()

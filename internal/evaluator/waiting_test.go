@@ -82,11 +82,16 @@ func TestAWantCostsAStormLittle(t *testing.T) {
 		t.Errorf("%d wants for %d steps before any has ended, want %d steps", f.wants, len(f.running), want)
 	}
 	before := liveBytes()
+	var heirs []*build
 	for range builds {
-		f.submit(commits[0]).rest()
+		heir := f.submit(commits[0]).rest()
+		heirs, heir.alone, heir.grouped = append(heirs, heir), nil, nil // those are this farm's, and not the evaluator's
 	}
 	if each := (liveBytes() - before) / (builds * compiles); each > bytesPerWant {
 		t.Errorf("each want holds %d bytes", each)
+	}
+	for _, heir := range heirs {
+		heir.cancel()
 	}
 	f.finish()
 	for i, b := range all {

@@ -73,7 +73,7 @@ func longStorm(c *cluster) {
 }
 
 func (n *nemesis) planOrders(length time.Duration) (orders []*order) {
-	for i := range 2 + n.Random.IntN(5) {
+	for i := range 2 + n.Random.IntN(5) + n.workload.moreBuilds {
 		o := &order{user: fmt.Sprint("user-", n.Random.IntN(3)), key: fmt.Sprint(i), recipe: n.workload.randomRecipe(), check: n.Chance(5)}
 		if i > 0 {
 			earlier := kernel.Pick(n.Kernel, orders)

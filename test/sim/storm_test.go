@@ -81,6 +81,13 @@ func TestStormsOfWorkspaceSteps(t *testing.T) {
 	})
 }
 
+func TestStormsOfSharedRebuilds(t *testing.T) {
+	runStorms(t, seedsOver(3), func(c *cluster) {
+		c.workload.useCodebase()
+		storm(c)
+	})
+}
+
 func runStorms(t *testing.T, seeds uint64, script func(*cluster)) map[string]int {
 	t.Helper()
 	var mu sync.Mutex

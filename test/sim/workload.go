@@ -13,12 +13,14 @@ var fiveOutputs = []string{"a", "b", "c", "d", "e"}
 
 // A workload is the recipes that are built, and the programs that their steps run.
 type workload struct {
-	cluster   *cluster
-	universe  *model.Universe
-	project   *model.Project // if not nil, all builds are of it
-	programs  map[step.EncodedCommand]*model.Program
-	appetites map[*model.Program]appetite
-	pins      bool // users pin some builds
+	cluster    *cluster
+	universe   *model.Universe
+	project    *model.Project  // if not nil, all builds are of it
+	codebase   *model.Codebase // likewise
+	programs   map[step.EncodedCommand]*model.Program
+	appetites  map[*model.Program]appetite
+	moreBuilds int  // than a storm usually has
+	pins       bool // users pin some builds
 	// A step runs for shortest, and up to spread more.
 	shortest, spread time.Duration
 
@@ -48,6 +50,13 @@ func newWorkload(c *cluster) *workload {
 		return c.checker.recordedAttempt(step.Identify(w.dice.Command(), tree, c.checker.judgedImage()))
 	})
 	return w
+}
+
+// useCodebase has all builds be of libraries, whose compiles they want in groups.
+func (w *workload) useCodebase() {
+	w.codebase = model.NewCodebase(w.cluster.Random, w.cluster.Chance(3))
+	compiler := w.codebase.Program("")
+	w.programs[compiler.Command()], w.moreBuilds = compiler, 8
 }
 
 func (w *workload) define(run func(content.Digest) map[string]*model.Value) *model.Program {
@@ -105,6 +114,9 @@ func (w *workload) around(program *model.Program, input model.Reference) *model.
 func (w *workload) randomRecipe() *model.Value {
 	if w.project != nil {
 		return w.project.Commit()
+	}
+	if w.codebase != nil {
+		return w.codebase.Commit()
 	}
 	commit := w.universe.Commit()
 	input := model.Reference{Local: commit, Selections: []string{"^file"}}

@@ -3,6 +3,7 @@ package message
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -16,6 +17,8 @@ type Loans struct {
 	// RollCall comes once on each stream: a builder has reached this cell, so those of the others have had their chance.
 	RollCall bool
 	Census   *Census // nil if it is as before. The first comes with the greeting
+
+	Holdings *Holdings // likewise
 
 	// From a home cell:
 	Requests   []LoanRequest
@@ -36,6 +39,24 @@ type Loans struct {
 	Lost         []LostLoan
 	// Greeted comes once on each stream: by now its builders have restated all the leases that they have of this home.
 	Greeted bool
+}
+
+// Holdings say who has a cell's slots, so that fair shares can be judged for the whole farm.
+type Holdings struct{ Pools []PoolHoldings }
+
+// PoolHoldings are those of one pool.
+type PoolHoldings struct {
+	Platform string
+	Image    content.Digest
+	Users    []Holding // also those who only wait
+	Hungry   bool      // some user waits here, and holds no slot in any cell
+	Starved  []string  // the builds that may take slots from those beyond a fair share
+}
+
+// A Holding is one user's busy slots.
+type Holding struct {
+	User  string
+	Slots int
 }
 
 // A LoanRequest asks for a place in the lender's line, as if the build had wanted the step there.
@@ -68,6 +89,8 @@ const (
 	ForRetry
 	// ForBackup is declined unless such a builder is sound, and has room at once.
 	ForBackup
+	// ForStarved never is. Its user has long waited without a slot, so steps beyond a fair share are stopped for it.
+	ForStarved
 )
 
 // OnBuilder names a lease.

@@ -58,7 +58,8 @@ type Progress struct {
 type Needs struct {
 	Store    []*Merge
 	Asks     []*Ask
-	Searches []*Ask // of workspace steps
+	Searches []*Ask           // of workspace steps
+	Groups   []step.GroupWant // to be wanted without a look-up: see groupwait.go
 	Retain   []*Result
 }
 
@@ -182,7 +183,7 @@ func (g *ground) WorkingSet() *WorkingSet { return g.working }
 func (g *Graph) Progress() Progress {
 	progress := g.progress
 	if !g.Ended() {
-		progress.Wanted = g.Waits.table.Len()
+		progress.Wanted = g.Waits.table.Len() + g.Waits.members
 	}
 	return progress
 }

@@ -115,6 +115,7 @@ func (j *identification) run(mounts []content.Mount, limit int, working *Working
 	var tree content.Node
 	if tree, j.madeBytes, j.err = content.MergeRoot(limit, mounts, working.Directory); j.err == nil {
 		made := &resolution{id: step.Identify(command, tree.Digest, step.System(j.image, mounts)), image: j.image}
+		made.light = isLight(mounts)
 		j.resolution = resolutions.Add(key, made)
 		j.isNew = j.resolution == made
 	}

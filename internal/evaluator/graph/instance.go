@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"runtime"
 	"sort"
 	"strings"
 
@@ -61,6 +62,19 @@ func (in *instance) cellAt(at position) *cell {
 
 func (in *instance) pageBlob(page uint32) content.Node {
 	return content.Node{Ref: in.root.Pages[page-1].Ref, Kind: KindPage}
+}
+
+// prefetchOutputs is Page.prefetch for what some dependencies give, as far as their steps are done.
+func (in *instance) prefetchOutputs(p *pageState, uses []int32) {
+	sum := 0
+	for _, dependency := range uses {
+		if place := p.targets[dependency]; place > 0 {
+			if result := in.steps[place-1].done(); result != nil && len(result.Entry.Outputs) > 0 {
+				sum += len(result.Entry.Outputs[0].Name) + int(result.Entry.Observed.Size+result.bulk)
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // pageFor returns the page that has the step of that name, if any does.

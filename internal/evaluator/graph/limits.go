@@ -47,6 +47,7 @@ const (
 	pageStateBytes  = 72
 	resolutionBytes = 448 + slimOutputsBytes
 	waitBytes       = 64
+	groupWaitBytes  = 96
 	mountBytes      = 80
 	takenBytes      = 150
 )
@@ -55,12 +56,13 @@ const (
 func (g *Graph) Footprint() int64 {
 	own := g.limits.steps*cellBytes + 4*g.Recipes.targets + len(g.Recipes.pending)*nodeBytes +
 		(len(g.limits.generators)+g.Waits.table.Len())*waitBytes + len(g.Resolver.matches.taken)*takenBytes
+	own += len(g.Waits.groups) * groupWaitBytes
 	return g.charged + g.working.bytes() + g.Merger.footprint() + int64(g.failures.bytes+g.failures.observed+own)
 }
 
 // Kept estimates the memory that a graph at rest keeps alive, once nothing else holds what it shares.
 func (g *Graph) Kept() int64 {
-	bytes := g.Footprint() - g.charged + int64(g.Waits.table.Len())*resolutionBytes
+	bytes := g.Footprint() - g.charged + int64(g.Waits.table.Len()+g.Waits.members)*resolutionBytes
 	for _, in := range g.Recipes.opened {
 		bytes += int64(instanceBytes+len(in.pages)*pageStateBytes) + in.first.weigh()
 	}

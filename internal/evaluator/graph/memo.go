@@ -18,6 +18,7 @@ type Memo struct {
 	bulky       *memo.Table[*Result]     // by identity: see Result.bulk
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
+	fans        *memo.Table[*fan]        // by fanKey
 	durations   durations
 	consumers   consumers
 	epoch       atomic.Uint64
@@ -37,6 +38,7 @@ func NewMemo(limit int64) *Memo {
 		bulky:       memo.New(limit/8, func(r *Result) int64 { return slotBytes + resolutionBytes + r.bulk }),
 		merges:      memo.New(limit/8, func(m *Merge) int64 { return slotBytes + resolutionBytes + m.footprint }),
 		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),
+		fans:        memo.New(limit/4, func(f *fan) int64 { return slotBytes + f.weight }),
 		durations:   make(durations, 1+limit/bytesPerName),
 		consumers:   make(consumers, 1+limit/bytesPerName),
 	}

@@ -79,7 +79,8 @@ func (m *merging) footprint() int64 {
 // HasBatch says whether the Needs should be met now. Asks go at once, unless that takes a round trip.
 func (g *Graph) HasBatch() bool {
 	return !g.nodes.walking() || g.turn.sendsEarly || g.Ended() ||
-		g.Stalls.isDue(true) || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
+		g.Stalls.isDue(true) ||
+		len(g.Asks)+len(g.Groups) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
 		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.Merger.searched >= mergedBytesPerBatch ||
 		g.Merger.unstored >= mergedBytesPerBatch
 }

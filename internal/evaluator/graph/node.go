@@ -53,6 +53,7 @@ type node struct {
 	plain     bool // its parent is about to be a plain waiter, unless it is listed
 	standIn   bool // for one that was dropped: see wait.go
 	near      bool // see upcoming.go
+	light     bool // likewise
 }
 
 func (n *node) isStep() bool { return n.kind >= mergeNode }

@@ -21,6 +21,7 @@ type resolution struct {
 	id         step.ID
 	generation uint32 // see step.Task
 	firstTaken atomic.Bool
+	light      bool // see lightBytes
 	next       atomic.Pointer[resolution]
 	task       atomic.Pointer[step.Task] // while builds want it
 }

@@ -138,16 +138,21 @@ func (rs *resolver) completeCommand(n *node, r *resolution, result *Result) {
 }
 
 func (rs *resolver) completeWith(n *node, result *Result) {
+	rs.count(n.name, result)
+	rs.nodes.complete(n, result)
+}
+
+// count notes that the step of that name has its result.
+func (rs *resolver) count(name string, result *Result) {
 	if result.Entry.Reports.Size > 0 {
 		rs.Reported = append(rs.Reported, &result.Entry)
 	}
 	switch {
-	case step.IsSealerName(n.name):
+	case step.IsSealerName(name):
 	case result.Entry.Index > rs.config.AcceptedIndex || rs.config.Check && !result.Entry.Unreproducible:
 		rs.progress.Ran++
-		rs.Ran = append(rs.Ran, step.Ran{Name: n.name, Entry: &result.Entry})
+		rs.Ran = append(rs.Ran, step.Ran{Name: name, Entry: &result.Entry})
 	default:
 		rs.progress.Cached++
 	}
-	rs.nodes.complete(n, result)
 }

@@ -18,6 +18,8 @@ const (
 	// A file is as costly to stage as so many bytes are.
 	bytesPerFile = 32 << 10
 	heavyBytes   = 8 << 20
+	// A step whose inputs were lighter than this when it was last identified is not examined.
+	lightBytes = heavyBytes * 7 / 8
 	// A directory is taken to hold a file for so many bytes of its listing.
 	listedBytesPerFile = 100
 	// A step is examined again when half of what it waited for is left, and restated if so much more is known.
@@ -75,8 +77,11 @@ func (h *hints) noteNear(n *node) {
 
 func (n *node) isUpcoming() bool { return n.far == 0 || n.hint != nil && n.unresolved <= n.hint.farAt }
 
-// considerWaiting is for a step that was found to wait, with so many inputs in all.
-func (h *hints) considerWaiting(n *node, inputs int) {
+// considerWaiting is for a step that was found to wait, with so many inputs in all. last may be nil.
+func (h *hints) considerWaiting(n *node, inputs int, last *lastVisit) {
+	if n.light = last != nil && last.resolution.light; n.light {
+		return
+	}
 	if n.hint == nil && n.far > 0 && inputs >= severalInputs && n.kind == commandNode && h.runsSteps() {
 		n.hint = &hint{examineAt: n.unresolved, farAt: int32(inputs / lackingPart)}
 		if half := int32(inputs / examineDivisor); inputs >= wideInputs {
@@ -87,7 +92,7 @@ func (h *hints) considerWaiting(n *node, inputs int) {
 }
 
 func (h *hints) considerHint(n *node) {
-	if !n.isUpcoming() || n.awaited != nil || n.kind == buildNode || !h.runsSteps() || h.areSpent() {
+	if n.light || !n.isUpcoming() || n.awaited != nil || n.kind == buildNode || !h.runsSteps() || h.areSpent() {
 		return
 	}
 	if n.hint == nil {
@@ -139,14 +144,7 @@ func (h *hints) examine(n *node) (upcoming step.Upcoming, worth bool) {
 	}
 	known := h.knownInputs(n, h.turn.mounts[:0], 0)
 	h.turn.mounts = known
-	var weight int64
-	for i := range known {
-		if node := &known[i].Node; node.Kind == content.KindDirectory {
-			weight += bytesPerFile * (1 + node.Size/listedBytesPerFile)
-		} else {
-			weight += bytesPerFile + node.Size
-		}
-	}
+	weight := stagingWeight(known)
 	if len(known) >= int(n.unresolved) && len(known) >= tellingInputs && 2*weight < heavyBytes {
 		n.hint.examineAt = 0 // the rest would have to be unlike these
 	}
@@ -158,6 +156,24 @@ func (h *hints) examine(n *node) (upcoming step.Upcoming, worth bool) {
 	upcoming.Name, upcoming.Command, upcoming.Inputs = detach(n.name, command, known)
 	upcoming.Route, upcoming.Image = n.in.route, *h.imageFor(command)
 	return upcoming, true
+}
+
+// stagingWeight says how costly inputs are to bring to a builder.
+func stagingWeight(inputs []content.Mount) (weight int64) {
+	for i := range inputs {
+		if node := &inputs[i].Node; node.Kind == content.KindDirectory {
+			weight += bytesPerFile * (1 + node.Size/listedBytesPerFile)
+		} else {
+			weight += bytesPerFile + node.Size
+		}
+	}
+	return weight
+}
+
+// isLight says that such inputs are worth no hint. A directory may be a merge, whose parts a hint would weigh.
+func isLight(inputs []content.Mount) bool {
+	isDirectory := func(input content.Mount) bool { return input.Node.Kind == content.KindDirectory }
+	return stagingWeight(inputs) < lightBytes && !slices.ContainsFunc(inputs, isDirectory)
 }
 
 // knownInputs appends those of n's inputs that are at hand, and looks through the steps without a command that it waits for.
@@ -221,16 +237,23 @@ func (r *recipes) peek(in *instance, p *pageState, dependency int32) *content.No
 				value = &c.done().Entry.Outputs[0].Node
 			}
 		}
-		for _, name := range selection.Path {
-			if value == nil || value.Kind != content.KindDirectory {
-				return nil
-			}
-			directory := r.working.Directory(value.Ref)
-			if directory == nil {
-				return nil
-			}
-			value = content.Find(directory.Entries, name)
+		value = r.peekPath(value, selection.Path)
+	}
+	return value
+}
+
+// peekPath returns what selectPath would, or nil if that would fetch or fail. value may be nil.
+func (g *ground) peekPath(value *content.Node, path []string) *content.Node {
+	room := g.directoryRoom()
+	for _, name := range path {
+		if value == nil || value.Kind != content.KindDirectory {
+			return nil
 		}
+		directory := g.working.Directory(value.Ref)
+		if room -= value.Size; directory == nil || room < 0 {
+			return nil
+		}
+		value = content.Find(directory.Entries, name)
 	}
 	return value
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A walker goes depth first from the build's outputs. It begins a step only for a node that needs it.
@@ -95,11 +96,23 @@ func (k *walker) visitStep(n *node) {
 		}
 	}
 	n.next, t.values = 0, slices.Grow(t.values, len(uses))
+	var waiting step.Mask // of the dependencies from this one on, those that a fan has left n waiting for
 	for i, dependency := range uses[from:] {
-		if first && i > 0 && !k.hasBudget() {
+		if waiting >>= 1; first && i > 0 && waiting == 0 && !k.hasBudget() {
 			k.nodes.pause(n, from+i)
 			t.values = t.values[:base]
 			return
+		}
+		if at := from + i; at%step.GroupSize == 0 && len(uses)-at >= leastFan {
+			next := uses[at:min(at+step.GroupSize, len(uses))]
+			if first {
+				waiting = k.takeFan(n, p, next, at)
+			}
+			n.in.prefetchOutputs(p, next)
+		}
+		if waiting.Has(0) {
+			n.unresolved, t.values = n.unresolved+1, append(t.values, underWay)
+			continue
 		}
 		var value *content.Node
 		if p.values != nil {
@@ -121,7 +134,7 @@ func (k *walker) visitStep(n *node) {
 	n.visited = true
 	switch inputs := t.values[base:]; {
 	case n.unresolved > 0:
-		k.hints.considerWaiting(n, len(uses))
+		k.hints.considerWaiting(n, len(uses), p.visits[n.at.index].Load())
 	case from > 0: // it lacks the values from before its pause
 		k.visitStep(n)
 	case n.kind == mergeNode:

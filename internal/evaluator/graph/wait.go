@@ -14,6 +14,8 @@ type waits struct {
 
 	table   step.Table[wait]
 	waiting int // those that have nodes
+	groups  map[*step.Group]*groupWait
+	members int // that those wait for
 }
 
 // A wait is for the answer about one identity. Hundreds of cold builds have millions, so a wanted step with
@@ -103,6 +105,7 @@ func (w wait) stopSharing() {
 
 // forgetNodes leaves of the waits only which identities have been wanted.
 func (ws *waits) forgetNodes() {
+	ws.leaveGroups()
 	for _, ask := range slices.Concat(ws.Asks, ws.Searches) {
 		ws.takeWait(ask.ID)
 	}
@@ -143,10 +146,11 @@ func (rs *resolver) Answer(answer *step.Answer) {
 }
 
 // AwaitsAnswer says whether any step of the graph waits for a builder.
-func (ws *waits) AwaitsAnswer() bool { return ws.waiting > 0 }
+func (ws *waits) AwaitsAnswer() bool { return ws.waiting+ws.members > 0 }
 
 // Close ends the evaluation.
 func (g *Graph) Close() {
+	g.Waits.leaveGroups()
 	for w := range g.Waits.table.All() {
 		w.stopSharing()
 	}

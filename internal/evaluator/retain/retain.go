@@ -64,14 +64,14 @@ func NewKeeper(
 }
 
 // BeforeRun retains what the wants take from hits. If there are many hits, the others can wait until builders have work.
-func (k *Keeper) BeforeRun(ctx context.Context, wants []step.Want) error {
+func (k *Keeper) BeforeRun(ctx context.Context, wants []step.Want, groups []step.GroupWant) error {
 	if err := k.retainCompared(ctx, wants); err != nil {
 		return err
 	}
 	var missing []content.Ref
 	if k.collect(); len(k.hits) > fewHits {
 		var inputs []content.Node
-		for _, want := range wants {
+		for want := range step.AllWants(wants, groups) {
 			for i := range want.Inputs {
 				if node := &want.Inputs[i].Node; node.Kind != content.KindLink && !k.isKnown(node) {
 					inputs = append(inputs, *node)

@@ -26,10 +26,12 @@ type build struct {
 	latest     Status
 	waited     int // ticks
 
-	evaluations uint32  // that it has had
-	wants       wantSet // not yet answered
-	wantsBytes  int64   // that their tasks weigh
-	hintsBytes  int64   // of all that it has announced
+	evaluations uint32                    // that it has had
+	wants       wantSet                   // not yet answered
+	groups      map[*heldGroup]*groupWant // likewise
+	members     int                       // that those wait for
+	wantsBytes  int64                     // that their tasks weigh
+	hintsBytes  int64                     // of all that it has announced
 	// failed has the answers that were failures, or a new evaluation would run those steps again. Any other
 	// answer can be had again for nothing, and an evaluation that wants a rerun is not evicted.
 	failed map[step.ID]*step.Answer
@@ -41,6 +43,9 @@ type build struct {
 	eviction
 	outbox
 }
+
+// open counts the wants that have no answer.
+func (b *build) open() int { return b.wants.count + b.members }
 
 func (b *build) activity() Activity {
 	switch {
@@ -67,7 +72,7 @@ func (b *build) sample() bool {
 func (b *build) status() Status {
 	status := b.latest
 	status.Activity, status.Stalled = b.activity(), b.waited >= stallTicks
-	if len(b.unsent) > 0 {
+	if b.hasUnsent() {
 		status.Rested = false
 	}
 	if b.blocked && b.account.bytes == 0 {
@@ -104,6 +109,9 @@ func (s *Shard) drop(b *build) {
 	for w := range b.wants.all() {
 		s.release(b, w.held)
 	}
+	for _, w := range b.sortedGroups() {
+		s.endMembers(b, w, w.open)
+	}
 	s.memory.wants -= b.wants.bytes()
 	b.dropped, b.wants, b.outbox = true, wantSet{}, outbox{}
 	delete(s.builds, b.handle)
@@ -128,7 +136,9 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 			e.news.Answers = append(e.news.Answers, &step.Answer{ID: w.ID, Failure: failure})
 		} else {
 			b.wants.put(want{held, float32(w.Remaining), b.evaluations})
-			b.unsent = append(b.unsent, unsentWant{held, w.Remaining, w.AbsentAt})
+			if !b.awaitsInGroup(shared) {
+				b.unsent = append(b.unsent, unsentWant{held, w.Remaining, w.AbsentAt})
+			}
 		}
 	}
 	s.noteChanged(b)
@@ -147,6 +157,9 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		shared, _ := s.memory.steps.Get(answer.ID)
 		w := b.wants.take(shared.number())
 		wanted := w.held != nil
+		if shared != nil && b.members > 0 {
+			s.answerMembers(b, shared, answer)
+		}
 		if wanted {
 			s.release(b, w.held)
 		}
@@ -165,7 +178,7 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 	}
 	if e != nil { // also without news: it may wait for room
 		s.wake(e)
-	} else if b.answered = b.evicted; b.evicted && (b.wants.count == 0 || anyFailed) {
+	} else if b.answered = b.evicted; b.evicted && (b.open() == 0 || anyFailed) {
 		s.revive(b)
 	}
 }
@@ -183,7 +196,7 @@ func (s *Shard) restate(b *build) {
 		}
 		return a.held.step.id.Compare(b.held.step.id)
 	})
-	if len(b.unsent) > 0 {
+	if b.restateGroups(); b.hasUnsent() {
 		b.queued, s.session.backlog = true, append(s.session.backlog, b)
 		s.session.stream.Notify()
 	} else if b.ending != nil || b.latest.Rested {

@@ -121,7 +121,8 @@ func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress, stated bool
 		b.latest.Rested = true
 		s.noteChanged(b)
 	}
-	if news, e.news = e.news, news; len(news.Answers) > 0 || news.Images != nil || !stated && !s.isFull(b) {
+	news, e.news = e.news, news
+	if len(news.Answers)+len(news.Members) > 0 || news.Images != nil || !stated && !s.isFull(b) {
 		s.wake(e)
 		return news, true
 	}
@@ -189,6 +190,15 @@ func (w *world) Want(wants []step.Want) {
 	defer s.mu.Unlock()
 	if w.e.build.evaluation == w.e {
 		s.want(w.e, wants)
+	}
+}
+
+func (w *world) WantGroups(groups []step.GroupWant) {
+	s := w.e.shard
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.e.build.evaluation == w.e {
+		s.wantGroups(w.e, groups)
 	}
 }
 

@@ -93,7 +93,7 @@ func (s *Shard) mayGuess(b *build, wants []step.Want) bool {
 
 func (s *Shard) tickGuess(b *build) {
 	g := b.guess
-	if g.answered && g.of.activity() == Resting && len(g.of.unsent) == 0 {
+	if g.answered && g.of.activity() == Resting && !g.of.hasUnsent() {
 		g.rested++
 	}
 	if g.rested >= handOverTicks || s.pressure() > roomForGuesses {

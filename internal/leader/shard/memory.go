@@ -22,8 +22,9 @@ type memory struct {
 	wants     int64 // by unanswered wants
 	count     int   // of those
 	tasks     map[*step.Task]*heldTask
+	groups    map[*step.Group]*heldGroup
 	steps     step.Table[*heldStep]
-	serial    uint64        // of the last of those
+	serial    uint64        // of the last of those, or of the last group
 	allowance int64         // of the leader's memory, as it last said
 	revived   []*build      // they wait for room, in order
 	heavy     []*Evaluation // questions, in order: only the first may hold much
@@ -80,7 +81,7 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 		case !e.reran && s.memory.used+bytes > limit-limit/10:
 			s.detach(b)
 			e.task.Stop()
-			b.evicted, b.answered = true, b.wants.count == 0
+			b.evicted, b.answered = true, b.open() == 0
 		}
 	}
 	return first || s.memory.used+bytes <= limit

@@ -33,21 +33,25 @@ type session struct {
 	untaken        int   // wants
 	sent           int64 // what the leader holds of its wants
 	released       []*step.Task
+	releasedGroups []*step.Group
 }
 
 // An outbox is what one session has yet to hear of a build.
 type outbox struct {
-	session    *session // on which the build was assigned
-	account    *account
-	queued     bool
-	blocked    bool // its next want waits for room on the leader
-	unsent     []unsentWant
-	upcoming   []step.Upcoming
-	moves      []*wire.RecordMove
-	movesBytes int
-	reported   Status
-	ended      bool
+	session      *session // on which the build was assigned
+	account      *account
+	queued       bool
+	blocked      bool // its next want waits for room on the leader
+	unsent       []unsentWant
+	unsentGroups []*groupWant
+	upcoming     []step.Upcoming
+	moves        []*wire.RecordMove
+	movesBytes   int
+	reported     Status
+	ended        bool
 }
+
+func (o *outbox) hasUnsent() bool { return len(o.unsent)+len(o.unsentGroups) > 0 }
 
 // Connect takes a stream from the leader of a term, whose ledger has reached index. It replaces any
 // other, unless that is from a later term.
@@ -107,7 +111,7 @@ func (s *Shard) Next(to Stream) *Report {
 			return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))
 		})
 	}
-	c.due, c.released = false, nil
+	c.due, c.released, c.releasedGroups = false, nil, nil
 	return report
 }
 
@@ -124,7 +128,7 @@ func (s *Shard) serve(queue *[]*build, report *Report, room int) int {
 		update, bytes := s.nextUpdate(b)
 		c.untaken += len(update.Wants)
 		report.Updates, room = append(report.Updates, update), room-1-max(len(update.Wants), int(bytes/bytesPerWant))-len(update.Audits)-len(update.Upcoming)
-		if b.queued = len(b.unsent) > 0 && !b.blocked; b.queued {
+		if b.queued = b.hasUnsent() && !b.blocked; b.queued {
 			c.backlog = append(c.backlog, b)
 		}
 	}
@@ -133,11 +137,14 @@ func (s *Shard) serve(queue *[]*build, report *Report, room int) int {
 
 func (s *Shard) nextUpdate(b *build) (update Update, bytes int64) {
 	if b.ending != nil {
-		if b.unsent = nil; !b.ended {
+		if b.unsent, b.unsentGroups = nil, nil; !b.ended {
 			update, b.ended = *b.ending, true
 		}
 	}
-	update.Wants, bytes = s.takeWants(b)
+	if update.Wants, bytes = s.takeWants(b); len(b.unsent) == 0 {
+		groups, more := s.takeGroups(b, wantsPerTurn-len(update.Wants))
+		update.Wants, bytes = slices.AppendSeq(update.Wants, step.AllWants(nil, groups)), bytes+more
+	}
 	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
 	update.Moves, bytes, b.moves, b.movesBytes = b.moves, bytes+int64(b.movesBytes), nil, 0
 	update.Build, update.Status = b.handle, b.reported

@@ -101,6 +101,7 @@ type Shard struct {
 func New(config Config, host Host) *Shard {
 	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors}}
 	s.memory.tasks, s.memory.allowance = map[*step.Task]*heldTask{}, config.BuildsBytes
+	s.memory.groups = map[*step.Group]*heldGroup{}
 	s.reset()
 	return s
 }

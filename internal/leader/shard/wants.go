@@ -28,6 +28,7 @@ type heldStep struct {
 	serial uint64    // from 1, and never used again
 	tasks  int       // that are held for it; nearly always one
 	latest *heldTask // one of those, or nil
+	groups []groupPlace
 }
 
 // Identity implements step.Identified.
@@ -66,27 +67,33 @@ func (a *account) add(bytes int64) { a.bytes, a.session.sent = a.bytes+bytes, a.
 // hold counts a new want, unless its task is too large. shared is the task's step, if that is held.
 func (s *Shard) hold(b *build, task *step.Task, shared *heldStep) (*heldTask, *step.Failure) {
 	m := &s.memory
+	if m.find(task, shared) == nil && task.TextBytes() > MaxTaskBytes {
+		const text = "the step's command, and the paths and link targets of its inputs, take more than %d MiB"
+		failure := step.Fail(step.LimitExceeded, text, MaxTaskBytes>>20)
+		failure.ID = task.ID
+		return nil, failure
+	}
+	held := m.keep(task, shared)
+	m.wants, m.count = m.wants+wantBytes, m.count+1
+	b.wantsBytes += held.bytes
+	return held, nil
+}
+
+// keep holds a task once more, for a want or a group. letGo undoes that.
+func (m *memory) keep(task *step.Task, shared *heldStep) *heldTask {
 	held := m.find(task, shared)
 	if held == nil {
-		bytes := task.Weight()
-		if bytes > MaxTaskBytes && task.TextBytes() > MaxTaskBytes {
-			failure := step.Fail(step.LimitExceeded, "the step's command, and the paths and link targets of its inputs, take more than %d MiB", MaxTaskBytes>>20)
-			failure.ID = task.ID
-			return nil, failure
-		}
 		if shared == nil {
 			m.serial++
 			shared = &heldStep{id: task.ID, serial: m.serial}
 			m.steps.Put(shared)
 		}
-		held = &heldTask{task: task, step: shared, bytes: bytes}
+		held = &heldTask{task: task, step: shared, bytes: task.Weight()}
 		shared.latest, shared.tasks = held, shared.tasks+1
-		m.tasks[task], m.wants = held, m.wants+bytes
+		m.tasks[task], m.wants = held, m.wants+held.bytes
 	}
 	held.wants++
-	m.wants, m.count = m.wants+wantBytes, m.count+1
-	b.wantsBytes += held.bytes
-	return held, nil
+	return held
 }
 
 func (s *Shard) chargePages(b *build, before int64) { s.memory.wants += b.wants.bytes() - before }
@@ -102,9 +109,13 @@ func (m *memory) find(task *step.Task, shared *heldStep) *heldTask {
 }
 
 func (s *Shard) release(b *build, held *heldTask) {
-	m, shared := &s.memory, held.step
-	m.wants, m.count = m.wants-wantBytes, m.count-1
+	s.memory.wants, s.memory.count = s.memory.wants-wantBytes, s.memory.count-1
 	b.wantsBytes -= held.bytes
+	s.letGo(held)
+}
+
+func (s *Shard) letGo(held *heldTask) {
+	m, shared := &s.memory, held.step
 	if held.wants--; held.wants > 0 {
 		return
 	}
@@ -125,7 +136,7 @@ func (s *Shard) release(b *build, held *heldTask) {
 // isFull says whether b must not add to the wants. No eviction frees those, but builders do, whatever evaluations wait for.
 // New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
 func (s *Shard) isFull(b *build) bool {
-	few := s.isSmall(int64(b.wants.count)*wantBytes+b.wants.bytes()) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
+	few := s.isSmall(int64(b.open())*wantBytes+b.wants.bytes()) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
 	return s.memory.wants > min(s.config.BuildsBytes, s.memory.allowance) && !few
 }
 
@@ -144,7 +155,18 @@ func (s *Shard) affords(b *build, bytes int64) bool {
 }
 
 func (s *Shard) maySend(b *build) bool {
-	return len(b.unsent) == 0 || s.affords(b, s.price(b.unsent[0].held))
+	if len(b.unsent) > 0 {
+		return s.affords(b, s.price(b.unsent[0].held))
+	}
+	return len(b.unsentGroups) == 0 || s.affords(b, s.priceGroup(b.unsentGroups[0]))
+}
+
+// pay charges b with a task that the leader does not have yet.
+func (s *Shard) pay(b *build, held *heldTask) {
+	if price := s.price(held); price > 0 {
+		held.payer = b.account
+		b.account.add(price)
+	}
 }
 
 // takeWants returns the next of a build's wants for the leader, and their weight.
@@ -159,10 +181,7 @@ func (s *Shard) takeWants(b *build) (wants []step.Want, bytes int64) {
 				break
 			}
 			wants, bytes = append(wants, step.Want{Task: held.task, Remaining: w.remaining, AbsentAt: w.absentAt}), bytes+price
-			if price > 0 {
-				held.payer = b.account
-				b.account.add(price)
-			}
+			s.pay(b, held)
 		}
 		taken++
 	}

@@ -1,0 +1,168 @@
+package evaluator_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/test/model"
+)
+
+func randomCodebase(t *testing.T, seed uint64, withMistakes bool) (*farm, *model.Codebase) {
+	t.Helper()
+	f := newFarm(t, seed)
+	code := model.NewCodebase(f.random, withMistakes)
+	f.programs, f.cold, f.slowCache = code.Program, seed%3 == 0, seed%5 == 0
+	if seed%7 == 0 {
+		f.memo = evaluator.NewMemo(1 << 20) // it forgets some
+	}
+	return f, code
+}
+
+// checkCounts compares a build that succeeded with one that has no memo cache, and with a query. Neither has fans.
+func checkCounts(t *testing.T, b *build, want model.Expectation) {
+	t.Helper()
+	plain := b.farm
+	plain.memo = evaluator.NewMemo(0)
+	again := plain.submit(b.commit, func(r *evaluator.Request) { *r = b.request })
+	if plain.finish(); again.result.Progress != b.result.Progress {
+		t.Fatalf("it counted %+v, and %+v with no memory", b.result.Progress, again.result.Progress)
+	}
+	checkListing(t, b, want)
+}
+
+func TestBuildsThatShareFansMatchTheInterpreter(t *testing.T) {
+	members, successes := 0, 0
+	for seed := range uint64(seeds / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, code := randomCodebase(t, seed, seed%2 == 1)
+			expected, allowed := map[*build]model.Expectation{}, map[step.ID]*model.Value{}
+			for i := range 8 {
+				commit, system := code.Commit(), image
+				if f.random.IntN(10) == 0 {
+					system = step.StampImage(content.Sum([]byte("another image")))
+				}
+				want := model.Interpret(commit, system)
+				b := f.submit(commit, func(r *evaluator.Request) {
+					if !f.slowCache { // or steps would end between a look-up and its wants, and this farm does not look again
+						r.Period = 1
+					}
+					r.KeepGoing, r.Images = i%2 == 0, map[string]content.Digest{step.DefaultPlatform: system}
+				})
+				maps.Copy(allowed, want.Steps)
+				if f.random.IntN(3) > 0 && !f.slowCache { // with which it may wait for another build
+					b.rest()
+				}
+				for range f.random.IntN(1 << (3 + seed%5)) {
+					f.move()
+				}
+				if expected[b] = want; f.random.IntN(8) == 0 {
+					b.cancel()
+					delete(expected, b)
+				}
+			}
+			f.finish()
+			for b, want := range expected {
+				if len(want.Failures) == 0 {
+					checkOutputs(t, f, b.result, want)
+					checkCounts(t, b, want)
+					successes++
+				} else if b.result.Failure == nil || !want.Failures[b.result.Failure.Name] {
+					t.Fatalf("got failure %v, want one of %v", b.result.Failure, want.Failures)
+				}
+			}
+			for id, runs := range f.runs {
+				if allowed[id] == nil || (runs > 1 && f.trace[id] != nil) {
+					t.Fatalf("step %s ran %d times; needed: %t", id, runs, allowed[id] != nil)
+				}
+			}
+			members += f.members
+		})
+	}
+	if members < 10*seeds || successes < seeds {
+		t.Errorf("only %d steps were wanted in groups, and %d builds succeeded", members, successes)
+	}
+}
+
+func TestBuildsThatShareFansRebuildLostBytes(t *testing.T) {
+	for seed := range uint64(seeds / 8) {
+		f, code := randomCodebase(t, seed, false)
+		f.build(code.Commit())
+		expected := map[*build]model.Expectation{}
+		for range 4 {
+			commit := code.Commit()
+			expected[f.submit(commit)] = model.Interpret(commit, image)
+			for range f.random.IntN(40) {
+				f.move()
+			}
+			for _, id := range slices.SortedFunc(maps.Keys(f.trace), step.ID.Compare) {
+				if out := content.Find(f.trace[id].Outputs, "out"); len(expected) == 2 && f.random.IntN(10) == 0 {
+					f.store.Delete(out.Digest)
+				}
+			}
+		}
+		f.finish()
+		for b, want := range expected {
+			if b.result.Failure != nil || !slices.Equal(b.result.Outputs, model.Entries(want.Outputs)) {
+				t.Fatalf("seed %d: got %v, %v", seed, b.result.Outputs, b.result.Failure)
+			}
+		}
+	}
+}
+
+// heirs returns a build that waits for all compiles of a commit, and one that has inherited them.
+func (f *farm) heirs(commit *model.Value) (first, heir *build) {
+	return f.submit(commit).rest(), f.submit(commit).rest()
+}
+
+func TestAnHeirLooksUpAndWantsNoMemberByItself(t *testing.T) {
+	const compiles = 1000
+	f, commit := newFarm(t, 1, hasher), layered(compiles, "", 0, 0)
+	first := f.submit(commit).rest()
+	before := f.lookups
+	heir := f.submit(commit).rest()
+	if f.members != compiles || f.lookups != before || heir.progress.Wanted != compiles {
+		t.Fatalf("%d members were wanted, and %d steps looked up; %+v", f.members, f.lookups-before, heir.progress)
+	}
+	first.cancel()
+	if f.finish(); heir.result.Failure != nil || heir.result.Progress.Ran != heir.result.Progress.Total {
+		t.Fatalf("got %+v", heir.result)
+	}
+}
+
+func TestAMembersFailureNamesItsChain(t *testing.T) {
+	f := newFarm(t, 1, hasher)
+	first, heir := f.heirs(layered(200, "", 0, 0))
+	f.broken = map[step.ID]bool{f.running[7].ID: true}
+	f.finish()
+	got, want := heir.result.Failure, first.result.Failure
+	if got.Step != want.Step || !slices.Equal(got.Chain, want.Chain) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
+
+// A build that does not look a member up may be answered with an entry that it must not use.
+func TestAnHeirTakesNoQuarantinedEntryForAMember(t *testing.T) {
+	f, commit := newFarm(t, 1, hasher), layered(200, "", 0, 0)
+	f.cold = true
+	first := f.submit(commit).rest()
+	victim := f.running[7]
+	f.complete(7)
+	f.index++
+	f.quarantine = f.quarantine.With(step.Rule{Index: f.index, Steps: []step.ID{victim.ID}})
+	heir := f.submit(commit).rest()
+	if f.members != 200 {
+		t.Fatal("the heir has not wanted the step in a group")
+	}
+	first.cancel()
+	f.finish()
+	if f.runs[step.Successor(victim.ID)] != 1 ||
+		slices.ContainsFunc(heir.steps(), func(line query.Line) bool { return line.ID == victim.ID }) {
+		t.Fatal("the heir has used the entry")
+	}
+}
