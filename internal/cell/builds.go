@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -77,6 +78,7 @@ func (c *Cell) admit(record *wire.Build, inherited bool) *build {
 	b := &build{id: id, record: record}
 	c.builds.byID[id] = b
 	c.dispatcher.AddBuild(id, string(request.GetUser()), request.GetPriority(), inherited)
+	c.dispatcher.Backdate(id, state.BackdateOf(record))
 	if request.GetCanary() {
 		c.dispatcher.MarkCanary(id)
 	}

@@ -133,7 +133,7 @@ func writeMemberFile(dir string, members cluster.Members, identity trust.Identit
 		if file, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(dir, peer.Name)); err == nil {
 			config.Bucket, config.AuditShare, config.MaxBuilds = file.Bucket, file.AuditShare, file.MaxBuilds
 			config.Cells = file.Cells
-			config.RepairAfter = file.RepairAfter
+			config.RepairAfter, config.BatchRetention = file.RepairAfter, file.BatchRetention
 			break
 		}
 	}

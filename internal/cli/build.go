@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/cli/heap"
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -53,6 +55,13 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// journal/bugs/keep-going.md.
 	flags.BoolVar(&b.options.KeepGoing, "keep-going", false, "after a failure, go on with all that does not depend on it")
 	flags.StringVar(&b.options.Supersede, "supersede", "", "cancel your earlier unfinished builds of `GROUP`")
+	const retain = "keep the build, and what only it needs, for this `DURATION` if that is less than the retention time"
+	flags.Func("retain", retain, func(text string) (err error) {
+		if b.options.Retain, err = cluster.ParseDuration(text); err != nil || b.options.Retain < time.Second {
+			return errors.New("it must be a second or more, such as 90m, 36h or 2d")
+		}
+		return nil
+	})
 	// Spares everyone a full rebuild when an upgrade changes the builders. Off, since few builders may be new.
 	// Turn it on for one build of the trunk during an upgrade. See journal/upgrades.md.
 	flags.BoolVar(&b.options.Canary, "canary", false, "during an upgrade, run on the builders of the new release")

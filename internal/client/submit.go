@@ -44,6 +44,8 @@ type Options struct {
 	// Such a build is submitted sooner after SealFinal.
 	Final    bool
 	Priority wire.Priority
+	// Retain, unless it is 0, is how long to keep the build, if that is less than the retention time.
+	Retain time.Duration
 	// Supersede names a group. The user's earlier unfinished builds of it are cancelled.
 	Supersede string
 	Labels    []string // KEY=VALUE
@@ -169,9 +171,14 @@ func (s *submission) run(ctx context.Context) error {
 // offer gets the build accepted or refused, uploading again while its receipts are stale.
 func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, err error) {
 	var past staleness
+	backdate, err := s.backdate(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for pause := time.Duration(0); ; pause += stalePause {
 		began := time.Now()
 		if s.upload == nil {
+			ctx := content.Backdated(ctx, backdate)
 			if s.upload, err = s.sealed.upload(ctx, s.client.store); err != nil {
 				return nil, err
 			}
@@ -192,11 +199,28 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 		if err := past.note(s.upload, took, pause, status.Convert(err).Message()); err != nil {
 			return nil, err
 		}
-		s.upload = nil
+		s.upload, backdate = nil, 0 // the calendar may be moving on faster than the sources are stamped
 		if err := sleep(ctx, pause); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// backdate returns the content.Terms.Backdate of the sources. A leader of 0.9 keeps all for the retention time.
+func (s *submission) backdate(ctx context.Context) (period content.Period, err error) {
+	if s.options.Retain == 0 && s.options.Priority != wire.Batch {
+		return 0, nil
+	}
+	request := &wire.SubmitRequest{Retain: s.options.Retain.Microseconds()}
+	request.Request = &wire.BuildRequest{Priority: s.options.Priority}
+	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		response, err := unary(ctx, scheduler.Backdate, request)
+		if period = content.Period(response.GetPeriod()); status.Code(err) == codes.Unimplemented {
+			return nil
+		}
+		return err
+	})
+	return period, err
 }
 
 // A staleness is what one offer's stale uploads have come to.
@@ -234,6 +258,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Receipts: wire.FromReceipts(s.upload.Receipts),
 		Returns:  !s.options.NoRetry,
 		Waits:    s.options.Waits,
+		Retain:   s.options.Retain.Microseconds(),
 	}
 	request.RecipeFile = s.sealed.fileHash()
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)

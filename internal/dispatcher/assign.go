@@ -160,7 +160,7 @@ func (as *assigner) leaseAs(
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0,
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
 		BackedUp: t.backedUp, Memory: a.memory, Usual: t.usual.Microseconds(), Tentative: t.tentative,
-		Unhurried: u.unhurried, User: []byte(a.owner.user),
+		Unhurried: u.unhurried, User: []byte(a.owner.user), Backdate: uint32(a.owner.backdate),
 	}
 	if t.rerun {
 		a.origin = a.originNow()

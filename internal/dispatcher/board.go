@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -34,6 +35,9 @@ func (bd *board) AddBuild(id, user string, priority wire.Priority, inherited boo
 	bd.builds[id].priority = priority
 	bd.attended += count(priority > wire.Batch)
 }
+
+// Backdate has the steps that are leased for a build stamp their outputs with a period, unless that is 0.
+func (bd *board) Backdate(id string, period content.Period) { bd.builds[id].backdate = period }
 
 func (bd *board) newBuild(id, user string, inherited bool) *build {
 	return &build{id: id, user: user, inherited: inherited, added: bd.now, timing: &wire.Timing{}}

@@ -46,7 +46,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case t == nil:
 	case report.GetLease().GetGuessed(): // see speculator
 		d.retryIfIdle(t)
-	case d.seekDisk(t, a, report), d.giveMore(t, a, report), d.sparesOthers(t, report.GetOverShare(), failure):
+	case d.sparesOthers(t, report.GetOverShare(), failure), d.seekDisk(t, a, report), d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
 		d.handBack(t, a)

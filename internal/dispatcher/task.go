@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/route"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
@@ -113,10 +114,11 @@ type build struct {
 	heir             *build  // see Bequeath
 	legacy           []*task // bequeathed to it
 	rested           bool
-	inherited        bool          // accepted under an earlier leader
-	resumesUntil     time.Duration // see resumes
-	invoked          bool          // see AddInvocation
-	canary           bool          // see MarkCanary
+	inherited        bool           // accepted under an earlier leader
+	resumesUntil     time.Duration  // see resumes
+	invoked          bool           // see AddInvocation
+	backdate         content.Period // see Backdate
+	canary           bool           // see MarkCanary
 	dropped          bool
 	foreign          bool           // it is a claimant
 	restating        bool           // see Restate

@@ -37,19 +37,20 @@ import (
 
 // A Request is an accepted build.
 type Request struct {
-	Recipe         content.Ref
-	Target         *string // nil: every output
-	Check          bool
-	KeepGoing      bool                      // with all that does not depend on a failure
-	AcceptedIndex  uint64                    // entries after this one were run while the build waited
-	LapsedIndex    uint64                    // of the last lapse that it caused, or 0
-	Period         content.Period            // of its acceptance
-	Restored       bool                      // it was accepted by another cluster
-	Images         map[string]content.Digest // by platform
-	AuditShare     float64                   // of its hits, to offer in Result.Audits
-	Told           map[step.ID]bool          // steps whose failure a client has heard of
-	HeedsLapseMark bool                      // see step.LapseMark
-	OutputRoutes   map[string]string         // of a guess: see graph.Config
+	Recipe            content.Ref
+	Target            *string // nil: every output
+	Check             bool
+	KeepGoing         bool                      // with all that does not depend on a failure
+	AcceptedIndex     uint64                    // entries after this one were run while the build waited
+	LapsedIndex       uint64                    // of the last lapse that it caused, or 0
+	Period            content.Period            // of its acceptance
+	Brief, AllStamped bool                      // as in retain.Season
+	Restored          bool                      // it was accepted by another cluster
+	Images            map[string]content.Digest // by platform
+	AuditShare        float64                   // of its hits, to offer in Result.Audits
+	Told              map[step.ID]bool          // steps whose failure a client has heard of
+	HeedsLapseMark    bool                      // see step.LapseMark
+	OutputRoutes      map[string]string         // of a guess: see graph.Config
 }
 
 // RulesBefore returns the ledger index before which rules of quarantine count for the build.
@@ -151,7 +152,7 @@ func NewBuild(request Request, memo *Memo, world World) *Build {
 	b.lapsable, b.images = map[step.ID]*step.Entry{}, request.Images
 	config, season := request.Config(world), memo.seasonOf(&request)
 	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
-	config.Outlines = memo.Matches
+	config.Outlines, config.AllStamped = memo.Matches, season.AllStamped
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)
 	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)

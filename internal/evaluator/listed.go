@@ -37,7 +37,7 @@ func (m *Memo) retainHits(
 	ctx context.Context, request *Request, season retain.Season, passes hitsOnly, world World,
 ) error {
 	config := request.Config(world)
-	config.Season, config.Policy = season.Number, passes
+	config.Season, config.AllStamped, config.Policy = season.Number, season.AllStamped, passes
 	g := graph.New(config, m.Graphs)
 	defer g.Close()
 	loader := load.New(g, &m.Fetches, world)

@@ -29,12 +29,20 @@ func (m *Memo) DoubtCache() { m.Graphs.Doubt() }
 
 func (m *Memo) seasonOf(request *Request) retain.Season {
 	if request.Restored {
-		return m.retained.WarySeason(request.Period)
+		return m.warySeasonOf(request)
 	}
-	return m.retained.SeasonOf(request.Period, request.AcceptedIndex)
+	season := m.retained.SeasonOf(request.Period, request.AcceptedIndex)
+	season.Brief, season.AllStamped = request.Brief, request.AllStamped
+	return season
+}
+
+func (m *Memo) warySeasonOf(request *Request) retain.Season {
+	season := m.retained.WarySeason(request.Period)
+	season.Brief = request.Brief
+	return season
 }
 
 // KeeperOfEnded returns one without a graph, which keeps content for as long as a build that has ended.
 func (m *Memo) KeeperOfEnded(request *Request, sight step.Sight, loader *load.Loader, w retain.World) *retain.Keeper {
-	return retain.NewKeeper(request.Recipe, m.retained.WarySeason(request.Period), sight, nil, loader, m.retained, w)
+	return retain.NewKeeper(request.Recipe, m.warySeasonOf(request), sight, nil, loader, m.retained, w)
 }

@@ -13,6 +13,7 @@ func RequestOf(record *wire.Build) Request {
 		Recipe: wire.ToRef(asked.GetRecipe()), Check: asked.GetCheck(), KeepGoing: asked.GetKeepGoing(),
 		AcceptedIndex: record.GetAcceptedIndex(), Period: content.Period(record.GetAcceptedPeriod()), Images: map[string]content.Digest{},
 		Restored: record.GetRestored(), LapsedIndex: record.GetLapsedIndex(),
+		Brief: record.GetKeptFor() > 0, AllStamped: record.GetAllStamped(),
 	}
 	if target := asked.GetTarget(); target != nil {
 		request.Target = new(string(target))

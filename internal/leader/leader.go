@@ -70,6 +70,8 @@ type Config struct {
 	StepsBytes int64 // the memory for steps that wait
 	// BusyFacts is how many facts in a second make a leader too busy to evaluate, or 0 for the default.
 	BusyFacts uint64
+	// BatchRetention is how long a batch build is kept unless it asks for another time, or 0.
+	BatchRetention time.Duration
 	// Cells fixes their number, unless it is 0 or the ledger has a table.
 	Cells int
 	// HostFor, if set, names the scheduler for a cell's next epoch, in place of this one.
@@ -128,6 +130,7 @@ func New(config Config, host Host) *Leader {
 	}
 	l.workload.applied = l.applied
 	l.Owner = owner.New(owner.Config{Applied: l.applied, ActionsBytes: config.StepsBytes / 2, Now: host.Now})
+	l.timekeeper.begin(config.Term)
 	return l
 }
 

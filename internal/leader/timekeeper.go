@@ -7,19 +7,13 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	periodsPerRetention = 7
-	// auditPeriods is how long an audit may outlive its build. The rest of the retention time is for a lease that is on its way.
-	auditPeriods = periodsPerRetention/2 + 1
-	// Time is recorded in steps, so that a change of leader loses little of it.
-	stepsPerPeriod = 4
-	longestStep    = time.Minute
-)
+// auditPeriods is how long an audit may outlive its build. The rest of the retention time is for a lease that is on
+// its way.
+const auditPeriods = state.PeriodsPerRetention/2 + 1
 
 // A timekeeper records the passing of time during one term, and learns what may be deleted.
 //
@@ -31,15 +25,19 @@ type timekeeper struct {
 	state     *state.State
 	retention time.Duration // 0: the ledger's, so that a scheduler which joins without the setting does not shorten it
 
-	unrecorded time.Duration
-	proposed   bool
-	horizon    atomic.Uint32
-	heard      atomic.Uint32 // a cache node's period
+	unrecorded     time.Duration
+	proposed       int            // facts that have yet to be applied
+	proposedPeriod content.Period // the last one's
+	horizon        atomic.Uint32
+	heard          atomic.Uint32 // a cache node's period
+	young          bool          // see allStamped
 }
 
 func newTimekeeper(host Host, state *state.State, retention time.Duration) *timekeeper {
 	return &timekeeper{host: host, state: state, retention: retention}
 }
+
+func (k *timekeeper) retentionTime() time.Duration { return cmp.Or(k.retention, k.state.Retention()) }
 
 func (k *timekeeper) ticks() int64 { return int64(k.host.Stopwatch() / step.Tick) }
 
@@ -56,10 +54,9 @@ func (k *timekeeper) Horizon() content.Period { return content.Period(k.horizon.
 
 func (k *timekeeper) tick() {
 	calendar := k.state.Calendar()
-	retention := cmp.Or(k.retention, time.Duration(calendar.GetRetention())*time.Microsecond, cluster.DefaultRetention)
-	period := retention / periodsPerRetention
-	step := min(period/stepsPerPeriod, longestStep)
-	if k.proposed {
+	retention := k.retentionTime()
+	period, step := state.Pace(retention)
+	if k.proposed > 0 {
 		return
 	}
 	heard := k.heard.Load()
@@ -76,12 +73,12 @@ func (k *timekeeper) tick() {
 	fact.Period = max(fact.GetPeriod(), heard)
 	// One step more, since a user hears of a build's end a little after the ledger.
 	fact.ForgetBefore = fact.GetAge() - (retention + step).Microseconds()
-	k.unrecorded, k.proposed = 0, true
+	k.unrecorded, k.proposed, k.proposedPeriod = 0, 1, content.Period(fact.GetPeriod())
 	k.host.Propose(&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: fact}})
 }
 
 func (k *timekeeper) applied(horizon content.Period) {
-	if k.proposed = false; horizon > k.Horizon() {
+	if k.proposed = max(k.proposed-1, 0); horizon > k.Horizon() {
 		// Barriers may end out of order, but an earlier horizon is safe too.
 		k.host.Confirm(Durable, func() { k.horizon.Store(uint32(horizon)) })
 	}

@@ -32,7 +32,10 @@ func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
 
 func (s *scheduler) offerRehearsal(record *wire.Build, evaluatedHere bool) {
 	if result := record.GetResult(); result.GetFailure() == nil && result.GetProgress().GetTotal() >= rehearsedSteps {
-		if s.lastLarge.Store(record); !evaluatedHere {
+		if record.GetKeptFor() == 0 { // or else its content would be kept for the whole retention time
+			s.lastLarge.Store(record)
+		}
+		if !evaluatedHere {
 			s.finished.put(record)
 		}
 	}

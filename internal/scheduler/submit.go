@@ -13,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -31,6 +32,7 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		if err := t.checkFits(accepted.GetRequest()); err != nil {
 			return err
 		}
+		accepted.KeptFor = t.keptFor(request).Microseconds()
 		terms := admission.Terms{Returns: request.GetReturns()}
 		submit := func(reply func(leader.Submitted)) { t.leader.Submit(accepted, terms, reply) }
 		submitted, err := await(ctx, t, submit)
@@ -48,6 +50,22 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		return err
 	})
 	return response, err
+}
+
+// Backdate implements wire.SchedulerServer.
+func (s *scheduler) Backdate(ctx context.Context, request *wire.SubmitRequest) (*wire.BackdateResponse, error) {
+	response := new(wire.BackdateResponse)
+	return response, s.lead(ctx, func(_ context.Context, t *term) error {
+		if keptFor := t.keptFor(request); keptFor > 0 {
+			response.Period = uint32(t.ledger.State().Backdate(keptFor))
+		}
+		return nil
+	})
+}
+
+func (t *term) keptFor(request *wire.SubmitRequest) time.Duration {
+	asked := min(request.GetRetain(), cluster.MaxRetention.Microseconds())
+	return t.leader.KeptFor(time.Duration(asked)*time.Microsecond, request.GetRequest().GetPriority())
 }
 
 // resultOfHits spares a build that needs no builder the round trip of a Watch. For others it returns nil.
@@ -70,6 +88,8 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 		return nil, status.Error(codes.InvalidArgument, "a submission needs a recipe and a key")
 	case max(len(asked.GetUser()), len(asked.GetTarget()), len(request.GetKey())) > maxNameBytes:
 		return nil, status.Errorf(codes.InvalidArgument, "a user, a key or an output's name may have %d bytes at most", maxNameBytes)
+	case request.GetRetain() < 0:
+		return nil, status.Error(codes.InvalidArgument, "the time for which to keep a build is negative")
 	case len(asked.GetSupersede()) > maxNameBytes:
 		return nil, status.Errorf(codes.InvalidArgument, "a group's name may have %d bytes at most", maxNameBytes)
 	case asked.GetPriority() < wire.Batch || asked.GetPriority() > wire.Urgent:

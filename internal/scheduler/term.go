@@ -39,10 +39,11 @@ func startTerm(s *scheduler, number uint64) *term {
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated
+	batchRetention, _ := s.config.BatchRetention.Duration()
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note, Cells: s.config.Cells,
+		AtWork: s.box.Note, BatchRetention: batchRetention, Cells: s.config.Cells,
 	}, t)
 	t.post(t.leader.Resume)
 	t.leader.Appoint(t.startCell)

@@ -119,6 +119,8 @@ type Entry struct {
 	// Reports is a directory that holds the run's reports by name, or zero if the step declares none.
 	Reports        content.Ref
 	Unreproducible bool // as the step's command says
+	// Backdate, unless it is 0, is the period with which its run has stamped its blobs, in place of its own.
+	Backdate content.Period
 }
 
 // Admits reports whether another run's outputs are no conflict with the entry, which keeps its own in any case.

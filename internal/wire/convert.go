@@ -177,6 +177,7 @@ func FromEntry(e *step.Entry) *TraceEntry {
 		Id: e.ID[:], Outputs: FromOutputs(e.Outputs), Log: FromRef(e.Log), Observed: FromRef(e.Observed),
 		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(), Ticks: int64(e.Ticks),
 		FailedRuns: uint32(e.FailedRuns), Reports: FromRef(e.Reports), Unreproducible: e.Unreproducible,
+		Backdate: uint32(e.Backdate),
 	}
 }
 
@@ -189,6 +190,6 @@ func ToEntry(e *TraceEntry) *step.Entry {
 		ID: ToDigest(e.GetId()), Outputs: ToOutputs(e.GetOutputs()), Log: ToRef(e.GetLog()), Observed: ToRef(e.GetObserved()),
 		Builder: e.GetBuilder(), Started: time.UnixMicro(e.GetStarted()), Recorded: time.UnixMicro(e.GetRecorded()),
 		Ticks: step.Ticks(e.GetTicks()), FailedRuns: int(e.GetFailedRuns()),
-		Reports: ToRef(e.GetReports()), Unreproducible: e.GetUnreproducible(),
+		Reports: ToRef(e.GetReports()), Unreproducible: e.GetUnreproducible(), Backdate: content.Period(e.GetBackdate()),
 	}
 }

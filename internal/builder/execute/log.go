@@ -66,6 +66,7 @@ func (a *Attempt) attachLog(ctx context.Context, err error, output *log) {
 	}
 	blob, bundle := content.BytesBlob(text), new(content.Bundle)
 	bundle.Add(blob)
+	ctx = content.Backdated(ctx, 0) // no build retains it, and one that is kept for longer may share the failure
 	if _, err := a.executor.config.Store.Upload(content.InHaste(ctx), bundle, []content.Ref{blob.Ref}); err == nil {
 		failure.Log = blob.Ref
 	}

@@ -28,6 +28,7 @@ type Config struct {
 	Quarantine    *step.Quarantine          // as it was at AcceptedIndex
 	AuditShare    float64
 	Season        uint64 // results that were retained in an earlier one go to Needs.Retain
+	AllStamped    bool   // but only if their entries are backdated
 	Policy        Policy
 	Room          int64 // the memory that one build may take: see limits.go
 	// Outlines lets workspace steps carry their results over: see carry.go. It is nil for a query.

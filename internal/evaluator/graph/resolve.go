@@ -125,7 +125,7 @@ func (rs *resolver) remember(n *node, r *resolution, entry *step.Entry) *Result 
 }
 
 func (rs *resolver) needRetained(result *Result) {
-	if result.Retained.Load() < rs.config.Season {
+	if result.Retained.Load() < rs.config.Season && (!rs.config.AllStamped || result.Entry.Backdate > 0) {
 		rs.Retain = append(rs.Retain, result)
 	}
 }

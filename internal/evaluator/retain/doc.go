@@ -6,7 +6,8 @@
 // Invariants:
 //   - What a step takes from hits is retained before it is sent to run. Everything is before the build waits or ends.
 //   - Only a step's files may be taken on the word of its receipts, and only if it was recorded in the build's
-//     period or later. Trees are always walked, since an upload stamps only what its sender has of them.
+//     period or later, and not backdated to before that. Trees are always walked, since an upload stamps only what its
+//     sender has of them.
 //   - What has been retained for one build serves all that were accepted no later. That is noted as a Season.
 //   - Merges and match lists are stored once in each epoch, and each period begins an epoch.
 //

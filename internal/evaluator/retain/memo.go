@@ -32,7 +32,12 @@ func NewMemo(limit int64, graphs *graph.Memo) *Memo {
 
 // A Season says what a build has to retain.
 type Season struct {
-	Number   uint64 // the period; nothing is retained in period 0, since no stamp is earlier
+	Number uint64 // the period; nothing is retained in period 0, since no stamp is earlier
+	// Brief says that the period is an earlier one than the build's own, and that blobs are to be stamped with it.
+	Brief bool
+	// AllStamped says that only the blobs of backdated entries can have earlier stamps than the build needs.
+	AllStamped bool
+
 	period   content.Period
 	accepted uint64 // the build's ledger index
 	fresh    uint64 // entries after this index were recorded in the build's period, or later
@@ -56,6 +61,10 @@ func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
 
 // SeasonAhead is for no build. It does not know when the period began, and so takes no step's receipts on trust.
 func (m *Memo) SeasonAhead(period content.Period) Season { return m.SeasonOf(period, math.MaxUint64) }
+
+func (s Season) stamper(world World) Stamper {
+	return Stamper{World: world, Period: s.period, Brief: s.Brief}
+}
 
 func (s Season) isAhead() bool { return s.accepted == math.MaxUint64 }
 

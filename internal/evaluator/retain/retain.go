@@ -57,7 +57,7 @@ func NewKeeper(
 	recipe content.Ref, season Season, sight step.Sight, g *graph.Graph, loader *load.Loader, memo *Memo, world World,
 ) *Keeper {
 	k := &Keeper{memo: memo, season: season, sight: sight, graph: g, loader: loader, world: world}
-	if season.Number > 0 {
+	if season.Number > 0 && !season.AllStamped {
 		k.sources = []content.Node{{Ref: recipe, Kind: content.KindRecipe}}
 	}
 	return k
@@ -145,7 +145,7 @@ func (k *Keeper) AtFailure(ctx context.Context) error {
 	for entry := range k.graph.Recipes.Entries {
 		roots = AppendAll(roots, entry)
 	}
-	_, err = Stamper{k.world, k.season.period}.Trees(ctx, roots)
+	_, err = k.season.stamper(k.world).Trees(ctx, roots)
 	return err
 }
 
@@ -190,7 +190,8 @@ func hasTree(entry *step.Entry) bool {
 }
 
 func (k *Keeper) isFresh(result *graph.Result) bool {
-	return result.Entry.Index > k.season.fresh && !result.Matched
+	early := result.Entry.Backdate > 0 && result.Entry.Backdate < k.season.period
+	return result.Entry.Index > k.season.fresh && !result.Matched && !early
 }
 
 func (k *Keeper) isRetained(key content.Digest) bool {
@@ -293,7 +294,7 @@ func (k *Keeper) retainWalk(
 	}
 	// A tree that could not be opened may have come back since, but what is below it has not been stamped.
 	missing = slices.Concat(missing, tree.unopened)
-	unstamped, err := Stamper{k.world, k.season.period}.stamp(ctx, without(tree.refs, missing))
+	unstamped, err := k.season.stamper(k.world).stamp(ctx, without(tree.refs, missing))
 	if err != nil {
 		return nil, nil, err
 	}

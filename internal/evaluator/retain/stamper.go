@@ -25,6 +25,7 @@ const (
 type Stamper struct {
 	World  World
 	Period content.Period
+	Brief  bool // it stamps with that period, and not with the present one
 }
 
 // Found is what there is of some trees.
@@ -153,6 +154,9 @@ func without(refs, others []content.Ref) []content.Ref {
 }
 
 func (s Stamper) stamp(ctx context.Context, refs []content.Ref) (missing []content.Ref, err error) {
+	if s.Brief {
+		ctx = content.Backdated(ctx, s.Period)
+	}
 	for {
 		receipts, missing, err := s.World.Retain(ctx, refs)
 		if err != nil || s.serve(receipts) {

@@ -68,8 +68,9 @@ func (s *State) HorizonWithoutPins() (content.Period, []*wire.Pin) {
 
 func (s *State) buildsHorizon() content.Period {
 	first := uint32(s.Period())
-	for _, period := range s.Calendar().GetPeriods() {
-		first = min(first, period.GetFirstAccepted())
+	calendar := s.Calendar()
+	for _, period := range calendar.GetPeriods() {
+		first = min(first, firstHeld(period, calendar.GetAge()))
 	}
 	for _, build := range s.builds {
 		if build.GetResult() == nil {
@@ -80,8 +81,9 @@ func (s *State) buildsHorizon() content.Period {
 }
 
 func (s *State) isForgotten(build *wire.Build) bool {
-	return build.GetResult() != nil && build.GetPins() == 0 &&
-		content.Period(build.GetFinishedPeriod()) < s.FirstKept() && len(s.pinsOfCommand(build)) == 0
+	over := content.Period(build.GetFinishedPeriod()) < s.FirstKept() ||
+		build.GetKeptUntil() > 0 && build.GetKeptUntil() < s.Calendar().GetAge()
+	return build.GetResult() != nil && build.GetPins() == 0 && over && len(s.pinsOfCommand(build)) == 0
 }
 
 // EachForgotten visits the ids of the forgotten builds whose records are still stored.
@@ -130,7 +132,9 @@ func (a *application) noteTicks(ticks step.Ticks) {
 // noteEnd keeps the horizon behind a build for as long as the period in which it ends is kept.
 func (a *application) noteEnd(build *wire.Build) {
 	build.FinishedPeriod = uint32(a.Period())
-	if build.GetAcceptedPeriod() < a.Calendar().Present().GetFirstAccepted() {
+	if build.GetKeptFor() > 0 {
+		a.holdBriefly(build)
+	} else if build.GetAcceptedPeriod() < a.Calendar().Present().GetFirstAccepted() {
 		calendar := proto.CloneOf(a.Calendar())
 		calendar.Present().FirstAccepted = build.GetAcceptedPeriod()
 		a.setCalendar(calendar)

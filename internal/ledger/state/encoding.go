@@ -16,13 +16,13 @@ import (
 // A stored trace entry, whose id is in its key. Numbers are varints, and text has its length first.
 //
 //	entry  = 0 [0 ticks [0 failedRuns [0 traits]]] index (started - timeOrigin) (recorded - started) rest
-//	rest   = [reports] phrase(builder) phrase(layout) body* [log [observed]]
+//	rest   = [reports] [backdate] phrase(builder) phrase(layout) body* [log [observed]]
 //	layout = count head*
 //	head   = name kind flags
 //	body   = ref [target]
 //	log    = ref, all zeros if there is none
 //	observed = ref
-//	reports  = ref, if the traits say so
+//	reports  = ref, if the traits say so, as for the backdate
 //	ref    = digest size
 //	phrase = number | 0 text
 //
@@ -38,6 +38,7 @@ const (
 const (
 	traitUnreproducible = 1 << iota
 	traitReports
+	traitBackdate // from protocol 10 on
 )
 
 const (
@@ -71,6 +72,9 @@ func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []
 	if entry.Reports != (content.Ref{}) {
 		traits |= traitReports
 	}
+	if entry.Backdate > 0 {
+		traits |= traitBackdate
+	}
 	data = append(data, 0)
 	optional := []uint64{uint64(entry.Ticks), uint64(entry.FailedRuns), traits}
 	for ; len(optional) > 0 && slices.Max(optional) > 0; optional = optional[1:] {
@@ -81,6 +85,9 @@ func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []
 	data = binary.AppendVarint(data, entry.Recorded.UnixMicro()-started)
 	if traits&traitReports != 0 {
 		data = appendRef(data, entry.Reports)
+	}
+	if traits&traitBackdate != 0 {
+		data = binary.AppendUvarint(data, uint64(entry.Backdate))
 	}
 	data = c.builders.append(data, entry.Builder, batch)
 	layout := binary.AppendUvarint(nil, uint64(len(entry.Outputs)))
@@ -168,6 +175,10 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	if traits&traitReports != 0 {
 		reports = r.ref()
 	}
+	var backdate content.Period
+	if traits&traitBackdate != 0 {
+		backdate = content.Period(r.unsigned())
+	}
 	var builder []byte
 	layout := r
 	if compact {
@@ -183,7 +194,7 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	}
 	entry := newEntry(int(count))
 	entry.ID, entry.Index, entry.Builder = id, index, shared(builder)
-	entry.Ticks, entry.FailedRuns = step.Ticks(ticks), int(failedRuns)
+	entry.Ticks, entry.FailedRuns, entry.Backdate = step.Ticks(ticks), int(failedRuns), backdate
 	entry.Reports, entry.Unreproducible = reports, traits&traitUnreproducible != 0
 	entry.Started, entry.Recorded = time.UnixMicro(started), time.UnixMicro(started+took)
 	for i := range entry.Outputs {

@@ -153,11 +153,16 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	case build != nil:
 		return Outcome{Verdict: Repeated, Build: build}
 	}
+	period, stamped := a.periodFor(fact)
+	if !stamped {
+		return Outcome{Verdict: Stale}
+	}
 	a.dropForgottenReruns(fact.GetId())
 	build := &wire.Build{
 		Id: fact.GetId(), Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
 		RecipeFile:    fact.GetRecipeFile(),
-		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(a.Period()),
+		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(period),
+		KeptFor: fact.GetKeptFor(), AllStamped: fact.GetAllStamped(),
 	}
 	a.putUnfinished(build)
 	return Outcome{Verdict: Recorded, Build: build}
@@ -209,7 +214,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 		a.noteLaterRun(entry, result)
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
-	result.Index = a.facts
+	result.Index, result.Backdate = a.facts, backdateIn(fact.GetReceipts())
 	a.noteTicks(result.Ticks)
 	codec := a.codec.Load()
 	a.key, a.value = traceKey(a.key, &result.ID), codec.appendEntry(a.value[:0], result, a.batch)

@@ -68,6 +68,10 @@ type NodeConfig struct {
 	TraceCacheBytes int64 `json:"trace_cache_bytes,omitempty"`
 	// Retention counts while this scheduler leads. Without it, the last leader's does.
 	Retention Retention `json:"retention,omitempty"`
+	// BatchRetention is how long a batch build that names no time is kept, while this scheduler leads. It frees the
+	// room of CI's intermediate files sooner. Off, since their logs go too. Set it when the cache runs short. The gain
+	// is in journal/short-retention.md.
+	BatchRetention Retention `json:"batch_retention,omitempty"`
 	// RepairAfter is how long a cache node is dead before others take over its share, while this scheduler leads.
 	RepairAfter RepairDelay `json:"repair_after,omitempty"`
 	// NoBuilderAfter is how long a step waits for a builder that could run it, while this scheduler leads.
@@ -187,6 +191,9 @@ func (c *NodeConfig) Validate() error {
 	if _, err := c.Retention.Duration(); err != nil {
 		return badSetting("retention", err)
 	}
+	if _, err := c.BatchRetention.Duration(); err != nil {
+		return badSetting("batch_retention", err)
+	}
 	if _, err := c.RepairAfter.Duration(); err != nil {
 		return badSetting("repair_after", err)
 	}
@@ -216,6 +223,8 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("log_format", fmt.Errorf("%q is not text or json", c.LogFormat))
 	case c.Retention != "" && c.Role != trust.RoleScheduler:
 		return badSetting("retention", errors.New("it has an effect only in the schedulers' files"))
+	case c.BatchRetention != "" && c.Role != trust.RoleScheduler:
+		return badSetting("batch_retention", errors.New("it has an effect only in the schedulers' files"))
 	case c.RepairAfter != "" && c.Role != trust.RoleScheduler:
 		return badSetting("repair_after", errors.New("it has an effect only in the schedulers' files"))
 	case c.AuditShare < 0 || c.AuditShare > 1:

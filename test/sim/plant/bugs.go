@@ -201,7 +201,7 @@ var bugs = []bug{
 	},
 	{
 		"a hit that is not retained", "internal/evaluator/graph/resolve.go",
-		"if result.Retained.Load() < rs.config.Season {", "if false {",
+		"if result.Retained.Load() < rs.config.Season &&", "if false &&",
 		collectingStorms,
 	},
 	{
@@ -240,8 +240,8 @@ var bugs = []bug{
 		"TestBuildThatOutlastsTheRetentionTimeKeepsItsInputs",
 	},
 	{
-		"a retention that counts from the acceptance", "internal/ledger/state/calendar.go",
-		"first = min(first, period.GetFirstAccepted())", "first = min(first, period.GetNumber())",
+		"a retention that counts from the acceptance", "internal/ledger/state/brief.go",
+		"first := period.GetFirstAccepted()", "first := period.GetNumber()",
 		collectingStorms,
 	},
 	{

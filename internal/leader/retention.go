@@ -1,0 +1,51 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// firstPeriod is the one in which a new cluster begins.
+const firstPeriod = state.PeriodsPerRetention + 1
+
+// KeptFor returns how long a build is kept for which its user has asked that time or 0.
+// It returns 0 for the whole retention time. It is safe for concurrent use.
+func (l *Leader) KeptFor(asked time.Duration, priority wire.Priority) time.Duration {
+	if asked == 0 && priority == wire.Batch {
+		asked = l.config.BatchRetention
+	}
+	brief := &wire.BuildAccepted{KeptFor: asked.Microseconds()}
+	if asked <= 0 || asked >= l.timekeeper.retentionTime() || !wire.Fits(brief, l.config.Ledger.Protocol()) {
+		return 0
+	}
+	return asked
+}
+
+// begin gives a new cluster the calendar of one that has been idle for a retention time, so that there are earlier
+// periods for brief builds. It must come before any cache node's start is proposed, so that those have no other stamps.
+// A ledger that an operator has begun may meet old content, and counts from 0.
+func (k *timekeeper) begin(term uint64) {
+	if hasBuilds, err := k.state.HasBuilds(); err != nil || hasBuilds || k.state.HasBegun() || rejoin.Era(term) > 0 {
+		return
+	}
+	retention := k.retentionTime()
+	period, _ := state.Pace(retention)
+	var facts []*wire.Fact
+	for number := range int64(firstPeriod) {
+		facts = append(facts, &wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: &wire.TimePassed{
+			Age: (number + 1) * period.Microseconds(), Period: uint32(number + 1), Retention: retention.Microseconds(),
+		}}})
+	}
+	k.proposed, k.proposedPeriod, k.young = len(facts), firstPeriod, true
+	k.host.Propose(facts...)
+}
+
+// allStamped returns BuildAccepted.AllStamped for a build that is about to be proposed. In a cluster's first period no
+// stamp is earlier than a build needs, until the first brief build. Only the first leader knows that.
+func (k *timekeeper) allStamped(accepted *wire.BuildAccepted) bool {
+	k.young = k.young && k.proposedPeriod == firstPeriod && accepted.GetKeptFor() == 0
+	return k.young
+}
