@@ -43,6 +43,7 @@ type flight struct {
 	goal    quorum.Goal
 	carries bool // bytes of blobs, to or from a disk
 	retry   bool // the round's last request to node failed
+	gained  bool // the last request to node has left it with more of a large blob than ever
 	timely  bool // the round had not yet lost patience when it began
 	weight  int64
 	cancel  context.CancelFunc

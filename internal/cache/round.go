@@ -280,6 +280,9 @@ func (r *round[T]) land(l landing[T]) error {
 	if errors.Is(l.err, chunk.ErrTransitFull) { // it waits in line, and a writer that gets no further gives up its place
 		r.idle, r.unheard = 0, 0
 	}
+	if f.gained {
+		r.idle, r.unheard = 0, 0
+	}
 	if l.err != nil {
 		r.state.Fail(f.Request)
 		return r.hopeless(l.err)

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"sync"
 
@@ -29,6 +31,16 @@ type largeBlob struct {
 	*content.Blob
 	mu       sync.Mutex
 	packings [sharedPackings]packing // by index, modulo their number
+	reached  map[*node]int64         // the most that each has had of earlier tries
+}
+
+// reach notes where a node goes on, and reports whether that is further than ever.
+func (b *largeBlob) reach(n *node, offset int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	further := offset > b.reached[n]
+	b.reached[n] = max(b.reached[n], offset)
+	return further
 }
 
 type packing struct {
@@ -54,7 +66,7 @@ func (b *largeBlob) pack(index int, plain []byte) (frame func() []byte) {
 }
 
 // stream sends a large blob to one node, once that gives the go-ahead. Each node
-// has its own reader, so none holds up another. The node checks the digest.
+// has its own reader, so none holds up another. It goes on from where the node says, which checks the digest.
 func stream(ctx context.Context, f *flight, blob *largeBlob, first *wire.WriteLargeRequest) (*wire.WriteResponse, error) {
 	select {
 	case f.node.streams <- struct{}{}:
@@ -68,8 +80,10 @@ func stream(ctx context.Context, f *flight, blob *largeBlob, first *wire.WriteLa
 	}
 	// Send and Header fail once the node has answered, and CloseAndRecv then has that answer.
 	_ = call.Send(first)
-	if header, _ := call.Header(); chunk.IsGoAhead(header) {
-		if err := sendBytes(call, f, blob); err != nil {
+	header, _ := call.Header()
+	if offset, asks := chunk.IsGoAhead(header); asks {
+		f.gained = blob.reach(f.node, offset)
+		if err := sendBytes(call, f, blob, offset); err != nil {
 			return nil, sourceError{sourceTrouble(blob.Blob, err)}
 		}
 	}
@@ -81,19 +95,29 @@ func stream(ctx context.Context, f *flight, blob *largeBlob, first *wire.WriteLa
 }
 
 // sendBytes returns only the errors of reading blob.
-func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *largeBlob) error {
+func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *largeBlob, offset int64) error {
 	f.moved()
 	reader, err := blob.Open()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	if err := skip(reader, offset); err != nil {
+		return err
+	}
+	if begun := offset % chunk.Bytes; begun > 0 { // the rest of that chunk goes as it is
+		rest := make([]byte, chunk.Bytes-begun)
+		n, err := fill(reader, rest)
+		if offset += int64(len(rest)); err != nil || !sendChunk(call, f, rest[:n], nil) || n < len(rest) {
+			return err
+		}
+	}
 	type pending struct {
 		plain []byte
 		frame func() []byte
 	}
 	var window []pending
-	for index, more := 0, true; more || len(window) > 0; window = window[1:] {
+	for index, more := int(offset/chunk.Bytes), true; more || len(window) > 0; window = window[1:] {
 		for ; more && len(window) < packAhead; index++ {
 			buffer := chunk.Buffer()
 			n, err := fill(reader, buffer)
@@ -108,6 +132,16 @@ func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *largeBlob) err
 		chunk.Recycle(window[0].plain) // Send has copied it
 	}
 	return nil
+}
+
+// skip passes over a reader's first bytes. If it has fewer, the node finds that the blob has changed.
+func skip(reader io.Reader, count int64) (err error) {
+	if file, seeks := reader.(io.Seeker); seeks && count > 0 {
+		_, err = file.Seek(count, io.SeekCurrent)
+	} else if _, err = io.CopyN(io.Discard, reader, count); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 // sendChunk reports whether the node still listens.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 
@@ -64,12 +65,12 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		weight: func(ref content.Ref) int64 { return min(ref.Size, batchBytes) },
 	}
 	if chunk.Large(refs[0].Size) {
-		blob := &largeBlob{Blob: bundle.Get(refs[0].Digest)}
+		blob, upload := &largeBlob{Blob: bundle.Get(refs[0].Digest), reached: map[*node]int64{}}, max(rand.Uint64(), 1)
 		q.revocable = true
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{
 				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk, Refusable: refusable, User: user,
-				Backdate: backdate,
+				Backdate: backdate, Upload: upload,
 			})
 			return written(f, response, err)
 		}

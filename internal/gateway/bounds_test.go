@@ -2,17 +2,18 @@ package gateway
 
 import (
 	"bytes"
-	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
@@ -62,11 +63,13 @@ func TestDecodersAreBoundedAndNoSlowClientHoldsOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gateway{config: new(cluster.NodeConfig), decoders: newDecoders()}
 		to := &heldWriter{released: make(chan struct{})}
-		stalled, client := io.Pipe()
 		for range 2 * maxDecoders {
-			for _, from := range []io.Reader{stalled, bytes.NewReader(packed)} {
-				go func() { _ = g.unpack(t.Context(), to, from, 4) }()
+			stalled := g.newReceiver(resource{content.Ref{Size: 4}, repb.Compressor_ZSTD})
+			defer stalled.close()
+			if _, err := stalled.Write(packed[:len(packed)-1]); err != nil {
+				t.Fatal(err)
 			}
+			go func() { _ = g.decode(t.Context(), to, bytes.NewReader(packed)) }()
 		}
 		if synctest.Wait(); to.begun.Load() != maxDecoders {
 			t.Errorf("%d are decoded at once", to.begun.Load())
@@ -75,6 +78,5 @@ func TestDecodersAreBoundedAndNoSlowClientHoldsOne(t *testing.T) {
 		if synctest.Wait(); to.begun.Load() != 2*maxDecoders {
 			t.Errorf("%d were decoded in all", to.begun.Load())
 		}
-		client.CloseWithError(io.ErrUnexpectedEOF)
 	})
 }

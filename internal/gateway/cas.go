@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"strconv"
 
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/content/spool"
 )
 
 // maxWalkBytes bounds the directories of one tree.
@@ -69,9 +67,11 @@ func (g *gateway) BatchUpdateBlobs(
 			if unpacked += ref.Size; unpacked > mostUnpacked {
 				return nil, errBatchTooLarge
 			}
-			kept := spool.New(g.config.Dir, ref.Size)
-			defer kept.Close()
-			blob, err = g.receive(ctx, kept, bytes.NewReader(item.GetData()), resource{ref, item.GetCompressor()})
+			kept := g.newReceiver(resource{ref, item.GetCompressor()})
+			defer kept.close()
+			if _, err = kept.Write(item.GetData()); err == nil {
+				blob, err = kept.finish(ctx)
+			}
 		}
 		if err == nil {
 			sound = append(sound, blob)

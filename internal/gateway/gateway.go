@@ -68,6 +68,7 @@ type gateway struct {
 	door        door
 	decoders    chan *zstd.Decoder // that are idle
 	streams     streams
+	uploads     uploads
 	hits, runs  atomic.Int64
 }
 

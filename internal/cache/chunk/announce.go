@@ -13,6 +13,7 @@ import (
 const (
 	sizeHeader    = "quarry-bytes"
 	goAheadHeader = "quarry-go-ahead"
+	offsetHeader  = "quarry-offset"
 	// UnannouncedBytes is what a write counts for if it names no size.
 	UnannouncedBytes = 128 << 10
 )
@@ -32,11 +33,18 @@ func Announce(ctx context.Context, sizes []int64) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.FormatInt(total, 10))
 }
 
-// GoAhead returns the response header with which a node asks for a large blob's bytes.
-func GoAhead() metadata.MD { return metadata.Pairs(goAheadHeader, "1") }
+// GoAhead returns the response header with which a node asks for a large blob's bytes, from an offset on.
+func GoAhead(offset int64) metadata.MD {
+	return metadata.Pairs(goAheadHeader, "1", offsetHeader, strconv.FormatInt(offset, 10))
+}
 
-// IsGoAhead reports whether a response header asks for the bytes.
-func IsGoAhead(header metadata.MD) bool { return len(header[goAheadHeader]) > 0 }
+// IsGoAhead reports whether a response header asks for the bytes, and from where on. A node of release 0.9 wants all.
+func IsGoAhead(header metadata.MD) (offset int64, asks bool) {
+	for _, text := range header[offsetHeader] {
+		offset, _ = strconv.ParseInt(text, 10, 64) // after nonsense, the digest does not match
+	}
+	return max(offset, 0), len(header[goAheadHeader]) > 0
+}
 
 // Announced returns the size that a write with this header counts for.
 func Announced(header metadata.MD) int64 {

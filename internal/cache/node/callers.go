@@ -15,6 +15,7 @@ import (
 
 // A caller is one connection's calls.
 type caller struct {
+	gone  chan struct{} // closed once the connection has ended
 	first chan struct{} // held by its stream that may take any slot
 
 	inTransit int64 // bytes of its small writes; the transit's lock guards it
@@ -31,10 +32,16 @@ func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*cal
 type callers struct{}
 
 func (callers) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, callerKey{}, &caller{first: make(chan struct{}, 1), calls: map[*storage.Progress]bool{}})
+	return context.WithValue(ctx, callerKey{},
+		&caller{gone: make(chan struct{}), first: make(chan struct{}, 1), calls: map[*storage.Progress]bool{}})
 }
 
-func (callers) HandleConn(context.Context, stats.ConnStats)                     {}
+func (callers) HandleConn(ctx context.Context, event stats.ConnStats) {
+	if _, ended := event.(*stats.ConnEnd); ended {
+		close(callerOf(ctx).gone)
+	}
+}
+
 func (callers) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
 func (callers) HandleRPC(context.Context, stats.RPCStats)                       {}
 

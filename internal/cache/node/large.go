@@ -1,14 +1,18 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 
 	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -44,29 +48,60 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	if n.bucket != nil && !message.GetOnce() {
 		return chunk.ErrWriteOnce
 	}
-	charge, period := n.chargeFor(ctx, message)
-	ref := content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}
-	priority := priorityOf(message.GetBulk())
-	err = n.blobs.WriteLarge(ctx, ref, charge.stamp, priority, charge.metered(func(w chunk.Writer) (err error) {
-		n.accounts.remember(ref, charge.user)
-		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
-			if message.GetPacked() {
-				err = w.WritePacked(message.GetData())
-			} else {
-				_, err = w.Write(message.GetData())
-			}
-			if err != nil {
-				return err
-			}
-			message, err = receive()
+	t := n.takeUpload(ctx, message)
+	if message.GetUpload() == 0 { // a caller of release 0.9 begins anew
+		context.AfterFunc(ctx, t.abort)
+	} else {
+		context.AfterFunc(ctx, func() { n.uploads.leave(t, callerOf(ctx).gone) })
+	}
+	select {
+	case <-t.begun:
+		if err = stream.SendHeader(chunk.GoAhead(t.offset())); err == nil {
+			err = pour(t, message, receive)
 		}
-		if errors.Is(err, io.EOF) {
+		if err != nil {
+			return toStatus(err)
+		}
+	case <-t.ended:
+	case <-t.over:
+	}
+	select { // it keeps its slot meanwhile, so that writes cannot pile up at a disk that hangs
+	case <-t.ended:
+		if t.err != nil {
+			return toStatus(t.err)
+		}
+		return stream.SendAndClose(n.receipt(t.period))
+	case <-t.over:
+		return toStatus(errTakenOver)
+	}
+}
+
+func (n *node) takeUpload(ctx context.Context, first *wire.WriteLargeRequest) *turn {
+	charge, period := n.chargeFor(ctx, first)
+	ref, priority := content.Ref{Digest: wire.ToDigest(first.GetDigest()),
+		Size: first.GetSize()}, priorityOf(first.GetBulk())
+	name := uploadName{rpc.Caller(ctx).Name, cmp.Or(first.GetUpload(), rand.Uint64()), ref}
+	return n.uploads.take(ctx, name, period, func(ctx context.Context, fill func(chunk.Writer) error) error {
+		return charge.end(n.blobs.WriteLarge(ctx, ref, charge.stamp, priority, charge.metered(func(w chunk.Writer) error {
+			n.accounts.remember(ref, charge.user)
+			return fill(w)
+		})))
+	})
+}
+
+// pour passes on a call's bytes. It returns nil if the upload's end is left to tell how it went.
+func pour(t *turn, message *wire.WriteLargeRequest, receive func() (*wire.WriteLargeRequest, error)) (err error) {
+	for err == nil {
+		if err := t.write(message.GetData(), message.GetPacked()); errors.Is(err, errTakenOver) {
+			return err
+		} else if err != nil {
 			return nil
 		}
-		return err
-	}))
-	if charge.end(err) != nil {
-		return toStatus(err)
+		message, err = receive()
 	}
-	return stream.SendAndClose(n.receipt(period))
+	if errors.Is(err, io.EOF) {
+		t.finish()
+		return nil
+	}
+	return err
 }

@@ -87,6 +87,7 @@ type node struct {
 	recorded      chan struct{} // closed once the ledger has incarnation
 	anchors       []string      // the ledger's, from then on
 	streams       *streams
+	uploads       uploads
 	suggestions   chan *content.Upload // of trees to mark
 
 	mu       sync.Mutex
@@ -199,6 +200,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	watched.Watch(n, calls)
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	n.uploads.alive, n.uploads.byName = ctx, map[uploadName]*upload{}
 	tasks.Go(func() error { return n.followMembers(ctx, config) })
 	tasks.Go(func() error { enrol.FollowRevocations(ctx, link, gate); return nil })
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
@@ -213,6 +215,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		<-ctx.Done()
 		server.Stop()
 		server.GracefulStop() // waits for the handlers, which use the store
+		n.uploads.writes.Wait()
 		return nil
 	})
 	tasks.Go(func() error {

@@ -12,6 +12,7 @@ type Progress struct {
 	last  atomic.Int64 // since began; -1 while the call waits for its caller
 	// refusals counts the call's requests that have been refused since the last Note.
 	refusals atomic.Int64
+	next     atomic.Pointer[Progress] // see Forward
 }
 
 // fewRefusals in a row happen to a request that will succeed.
@@ -43,8 +44,12 @@ func (p *Progress) Note() {
 func (p *Progress) NoteBytes() {
 	if p != nil && p.refusals.Load() < fewRefusals {
 		p.last.Store(int64(time.Since(p.began)))
+		p.next.Load().NoteBytes()
 	}
 }
+
+// Forward makes the call's progress count for another call too, which has taken over its work.
+func (p *Progress) Forward(to *Progress) { p.next.Store(to) }
 
 // NoteRefusal says that one of the call's requests must be repeated.
 func (p *Progress) NoteRefusal() {

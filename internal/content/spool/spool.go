@@ -59,6 +59,9 @@ func (s *Spool) spill() (err error) {
 	return err
 }
 
+// Size returns how many bytes were written.
+func (s *Spool) Size() int64 { return s.size }
+
 // Blob returns all that was written.
 func (s *Spool) Blob() *content.Blob {
 	var source io.ReaderAt = bytes.NewReader(s.held)

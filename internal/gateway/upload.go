@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/genproto/googleapis/bytestream"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// Write implements bytestream.ByteStreamServer. What has come of a large upload is kept for a while if its call breaks.
+func (g *gateway) Write(stream bytestream.ByteStream_WriteServer) error {
+	ctx := forCaller(stream.Context())
+	first, err := stream.Recv()
+	if err != nil {
+		return breakOf(err)
+	}
+	r, err := parseResource(first.GetResourceName(), true)
+	if err != nil {
+		return err
+	}
+	if !first.GetFinishWrite() && r.Size > smallBytes && g.blobs.isStamped(r.Ref) {
+		return stream.SendAndClose(&bytestream.WriteResponse{CommittedSize: r.sizeIfPresent()})
+	}
+	name := uploadName{content.TermsOf(ctx).User, first.GetResourceName()}
+	try, err := g.uploads.take(ctx, name, r, first.GetWriteOffset(), g.newReceiver)
+	if err != nil {
+		return err
+	}
+	end, broken, err := pour(stream, first, try)
+	defer try.leave(broken)
+	if err != nil {
+		return err
+	}
+	blob, err := try.finish(ctx)
+	if err != nil {
+		return err
+	}
+	if err := g.blobs.write(ctx, blob); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&bytestream.WriteResponse{CommittedSize: end})
+}
+
+// pour writes the data of a call's messages, and returns the offset after the last. broken says that an error is the
+// link's, and not the client's.
+func pour(
+	stream bytestream.ByteStream_WriteServer, message *bytestream.WriteRequest, to io.Writer,
+) (offset int64, broken bool, err error) {
+	name, offset := message.GetResourceName(), message.GetWriteOffset()
+	for {
+		switch {
+		case cmp.Or(message.GetResourceName(), name) != name:
+			return 0, false, invalid("the resource name changed during the upload")
+		case message.GetWriteOffset() != offset:
+			return 0, false, invalid("write_offset is %d, and must be %d", message.GetWriteOffset(), offset)
+		}
+		offset += int64(len(message.GetData()))
+		if _, err := to.Write(message.GetData()); err != nil || message.GetFinishWrite() {
+			return offset, false, err
+		}
+		if message, err = stream.Recv(); err != nil {
+			return 0, !errors.Is(err, io.EOF), breakOf(err)
+		}
+	}
+}
+
+func breakOf(err error) error {
+	if errors.Is(err, io.EOF) {
+		return invalid("the upload ended without finish_write")
+	}
+	return err
+}
+
+// QueryWriteStatus implements bytestream.ByteStreamServer. Bazel takes NOT_FOUND for a failure, and 0 for a new start.
+func (g *gateway) QueryWriteStatus(
+	ctx context.Context, request *bytestream.QueryWriteStatusRequest,
+) (*bytestream.QueryWriteStatusResponse, error) {
+	r, err := parseResource(request.GetResourceName(), true)
+	if err != nil {
+		return nil, err
+	}
+	if missing, err := g.blobs.unsent(ctx, []content.Ref{r.Ref}); err != nil {
+		return nil, err
+	} else if len(missing) == 0 {
+		return &bytestream.QueryWriteStatusResponse{CommittedSize: r.sizeIfPresent(), Complete: true}, nil
+	}
+	name := uploadName{content.TermsOf(forCaller(ctx)).User, request.GetResourceName()}
+	// Bazel takes the whole size for the end, whatever else the answer says.
+	return &bytestream.QueryWriteStatusResponse{CommittedSize: min(g.uploads.committed(ctx, name), r.Size-1)}, nil
+}
