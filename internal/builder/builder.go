@@ -130,7 +130,7 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 		cancel()
 	}()
 	watched.Watch(b)
-	return b.run(ctx, store.Reachable, func(ctx context.Context) error { return link.Do(ctx, 0, b.converse) })
+	return b.run(ctx, store.Reachable, func(ctx context.Context) error { return link.Attend(ctx, b.state, b.converse) })
 }
 
 func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemWatcher) *builder {

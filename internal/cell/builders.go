@@ -49,6 +49,18 @@ func (all *builders) nextSerial() uint64 {
 // ErrNameTaken refuses a member of a group, if a builder outside that group has its name.
 var ErrNameTaken = errors.New("a builder outside the group has that name")
 
+// ErrOtherCell refuses a builder that has moved, which must ask the leader again.
+var ErrOtherCell = errors.New("the builder is in another cell")
+
+// followBuilder takes or releases a builder, as the ledger has it.
+func (c *Cell) followBuilder(name string) {
+	if seen := c.config.Ledger.Builder(name); seen != nil && int(seen.GetCell()) == c.config.Number {
+		c.dispatcher.Fleet.Welcome(seen)
+	} else {
+		c.dispatcher.Fleet.Release(name)
+	}
+}
+
 func (c *Cell) isTaken(name, group string) bool {
 	holder := c.dispatcher.Fleet.AdmittedAs(name)
 	return group != "" && holder != "" && holder != group
@@ -58,6 +70,9 @@ func (c *Cell) isTaken(name, group string) bool {
 func (c *Cell) ConnectBuilder(
 	name, group string, stream BuilderStream, hello *wire.BuilderMessage,
 ) (Connection, error) {
+	if seen := c.config.Ledger.Builder(name); seen != nil && int(seen.GetCell()) != c.config.Number {
+		return 0, ErrOtherCell
+	}
 	if c.isTaken(name, group) {
 		return 0, ErrNameTaken
 	}

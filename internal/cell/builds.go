@@ -45,6 +45,7 @@ type builds struct {
 	latest            map[group]*build
 	unheard, unstated int
 	accounts          map[string]account
+	deserted          map[*build]time.Duration // invocations without an owner, and for how long
 }
 
 type account struct {
@@ -53,7 +54,10 @@ type account struct {
 }
 
 func newBuilds() builds {
-	return builds{byID: map[string]*build{}, latest: map[group]*build{}, accounts: map[string]account{}}
+	return builds{
+		byID: map[string]*build{}, latest: map[group]*build{}, accounts: map[string]account{},
+		deserted: map[*build]time.Duration{},
+	}
 }
 
 // inherit takes on the builds that were accepted before the epoch, the oldest first.
@@ -109,6 +113,7 @@ func (c *Cell) drop(b *build) {
 	c.builds.heard(b)
 	b.dropped = true
 	delete(c.builds.byID, b.id)
+	delete(c.builds.deserted, b)
 	c.dispatcher.DropBuild(b.id)
 }
 

@@ -29,6 +29,8 @@ type Config struct {
 	Epoch  message.Epoch
 	Number int // of the cell
 	Routes route.Table
+	// Lasting says that the ledger has the epoch's post, so that the next leader may go on with it.
+	Lasting bool
 	// Ledger has applied all facts of earlier epochs.
 	Ledger         *state.State
 	Caches         Caches
@@ -38,6 +40,8 @@ type Config struct {
 	Now            func() time.Time
 	// Calling, if set, reports whether a builder has any other call open at the scheduler.
 	Calling func(builder string) bool
+	// Unheard, if set, names the schedulers that do not answer this one. Their owners cannot reach the cell.
+	Unheard func() []string
 	// Departed names the builders whose calls had all ended before the epoch began.
 	Departed []string
 }
@@ -59,6 +63,7 @@ type Cell struct {
 	dispatcher *dispatcher.Dispatcher
 	now        time.Duration // since the epoch began, in ticks
 	applied    uint64        // the index of the last fact that it has heard of
+	over       bool
 	counts     Counts
 
 	builds   builds
@@ -87,8 +92,12 @@ func New(config Config, stream LeaderStream) *Cell {
 	c.dispatcher.Fleet.Departed(config.Departed)
 	c.heedProtocol()
 	c.inherit(ledger.Unfinished())
+	c.over = config.Lasting && message.ToPost(ledger.CellPost(config.Number)).Epoch != config.Epoch
 	return c
 }
+
+// Over reports whether the cell has found that its epoch has ended. It then says nothing more, and its host ends it.
+func (c *Cell) Over() bool { return c.over }
 
 // Tick lets time pass. Counting ticks leaves out the time for which the process was paused or starved.
 func (c *Cell) Tick() {
@@ -100,14 +109,17 @@ func (c *Cell) Tick() {
 	c.dispatcher.Tick(TickInterval)
 	c.expireAccounts()
 	c.expireExcerpts()
-	c.leader.summaryDue, c.ticked = true, true
+	c.dropDeserted()
+	c.tickLeader()
+	c.ticked = true
 }
 
 // Applied takes the outcomes of facts, in order. It passes over those that the cell has heard of.
 func (c *Cell) Applied(outcomes []state.Outcome) {
 	for i := range outcomes {
-		if outcome := &outcomes[i]; outcome.Index > c.applied {
+		if outcome := &outcomes[i]; outcome.Index > c.applied && !c.over {
 			c.applied = outcome.Index
+			c.leader.noteApplied(outcome.Fact)
 			c.apply(outcome)
 		}
 	}
@@ -137,6 +149,16 @@ func (c *Cell) apply(outcome *state.Outcome) {
 		c.dispatcher.Restarted(fact.BuildRestarted, outcome.Image, outcome.Verdict == state.Recorded)
 	case *wire.Fact_ProtocolRaised:
 		c.heedProtocol()
+	case *wire.Fact_BuilderSeen:
+		if outcome.Verdict == state.Differs {
+			c.followBuilder(fact.BuilderSeen.GetName())
+		}
+	case *wire.Fact_BuilderMoved:
+		c.followBuilder(fact.BuilderMoved.GetName())
+	case *wire.Fact_CellPosted: // the facts that follow may have this epoch's numbers, and be another's
+		c.over = c.config.Lasting && int(fact.CellPosted.GetCell()) == c.config.Number
+	case *wire.Fact_FarmDivided:
+		c.over = true
 	case *wire.Fact_TimePassed:
 		c.dispatcher.ExpireAudits(c.config.Ledger.Period())
 	}
@@ -152,6 +174,10 @@ func (c *Cell) heedProtocol() {
 // Flush deals with the messages that have come, and sends all that has been decided. If it reports that it has left
 // some for the next turn, the host must not wait for another event before that.
 func (c *Cell) Flush() (more bool) {
+	if c.over {
+		return false
+	}
+	c.dispatcher.SetLeaderless(!c.hasLeader())
 	c.takeOrders()
 	for _, o := range c.owners {
 		more = c.takeRequests(o) || more

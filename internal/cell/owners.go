@@ -3,6 +3,8 @@ package cell
 import (
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
@@ -37,15 +39,15 @@ func (c *Cell) ConnectOwner(stream OwnerStream) *Owner {
 // Hear takes the stream's next message. Flush deals with it.
 func (o *Owner) Hear(requests *message.Requests) { o.inbox.Put(requests) }
 
-// DisconnectOwner says that a stream has ended. Its guesses and invocations end too. Its builds keep their wants, since
-// they will have another owner.
+// DisconnectOwner says that a stream has ended. Its guesses end too. Its builds keep their wants, since they will have
+// another owner. So may its invocations, if the epoch outlasts the leader.
 func (c *Cell) DisconnectOwner(o *Owner) {
 	c.owners = slices.DeleteFunc(c.owners, func(other *Owner) bool { return other == o })
 	for _, number := range slices.Sorted(maps.Keys(o.guesses)) {
 		o.endGuess(number)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.builds.byID)) {
-		c.leave(c.builds.byID[id], o)
+		c.leave(c.builds.byID[id], o, c.config.Lasting)
 	}
 }
 
@@ -93,10 +95,28 @@ func (c *Cell) join(b *build, o *Owner, restating bool) {
 	}
 }
 
-func (c *Cell) leave(b *build, o *Owner) {
+func (c *Cell) leave(b *build, o *Owner, spared bool) {
 	b.owners = slices.DeleteFunc(b.owners, func(other *Owner) bool { return other == o })
-	if b.record == nil && len(b.owners) == 0 {
+	if b.record == nil && len(b.owners) == 0 && spared {
+		c.builds.deserted[b] = 0
+	} else if b.record == nil && len(b.owners) == 0 {
 		c.drop(b)
+	}
+}
+
+// desertedFor is how long an invocation waits for a new leader's owner to speak for it.
+const desertedFor = 10 * time.Second
+
+func (c *Cell) dropDeserted() {
+	byID := func(a, b *build) int { return strings.Compare(a.id, b.id) }
+	for _, b := range slices.SortedFunc(maps.Keys(c.builds.deserted), byID) {
+		if len(b.owners) > 0 {
+			delete(c.builds.deserted, b)
+		} else if c.builds.deserted[b] += TickInterval; !c.hasLeader() {
+			c.builds.deserted[b] = 0
+		} else if c.builds.deserted[b] >= desertedFor {
+			c.drop(b)
+		}
 	}
 }
 

@@ -65,7 +65,7 @@ func (c *Cell) updateInvocation(o *Owner, update *message.InvocationUpdate) {
 		c.dispatcher.WithdrawActions(b.id, update.Withdrawn)
 	}
 	if update.Ended {
-		c.leave(b, o)
+		c.leave(b, o, false)
 	}
 }
 

@@ -140,14 +140,19 @@ func (tm *term) hasArrived(a *attempt) bool {
 	return !tm.gave(a.name) || a.name.serial <= a.builder.Work.received
 }
 
-// lose gives up on an attempt. A builder that has died may have had no time to say that the lease arrived.
-func (ls *lessor) lose(a *attempt, died bool) {
+// abandon forgets an attempt, and returns the task that must do without it, if any.
+func (a *attempt) abandon() *task {
 	delete(a.builder.Work.attempts, a.name)
 	a.occupy(0)
 	if a.proposed {
-		return // the ledger's verdict will settle it
+		return nil // the ledger's verdict will settle it
 	}
-	if t := a.detach(); t != nil {
+	return a.detach()
+}
+
+// lose gives up on an attempt. A builder that has died may have had no time to say that the lease arrived.
+func (ls *lessor) lose(a *attempt, died bool) {
+	if t := a.abandon(); t != nil {
 		if a.builder.Leaving() {
 			ls.handBack(t, a)
 			return

@@ -213,7 +213,22 @@ func (bd *board) claimFor(t *task, name leaseName, b *build) message.LoanRequest
 // reclaim tells the lender of a running step for which build that is now.
 func (bd *board) reclaim(a *attempt, b *build) {
 	if p := a.builder.Work.lender; p != nil && a.task != nil && b != nil && a.slots > 0 {
-		p.message().Claims = append(p.message().Claims, bd.claimFor(a.task, a.name, b))
+		claim := bd.claimFor(a.task, a.name, b)
+		if bd.takeover.unheard && !bd.gave(a.name) { // a keener build may yet want it
+			claim.Stops = MaxPreemptions
+		}
+		p.message().Claims = append(p.message().Claims, claim)
+	}
+}
+
+// reclaimAll is for when every inherited build has stated its wants.
+func (bd *board) reclaimAll() {
+	for _, p := range bd.peers {
+		for _, g := range p.guests {
+			for _, a := range attemptsOn(g) {
+				bd.reclaim(a, a.owner)
+			}
+		}
 	}
 }
 
@@ -432,11 +447,15 @@ func (d *Dispatcher) loseLender(p *peer) {
 	}
 }
 
-// stopAwaiting gives up on the attempts that a lender's builders have not restated.
+// stopAwaiting gives up on the attempts that a lender's builders have not restated. That says nothing about their
+// steps, as little as a failover does.
 func (d *Dispatcher) stopAwaiting(p *peer) {
 	for _, a := range slices.SortedFunc(maps.Values(p.unconfirmed), compareAttempts) {
-		if a.builder.Work.attempts[a.name] == a {
-			d.lose(a, true)
+		if a.builder.Work.attempts[a.name] != a {
+			continue
+		}
+		if t := a.abandon(); t != nil {
+			d.retryIfIdle(t)
 		}
 	}
 	clear(p.unconfirmed)

@@ -77,6 +77,7 @@ type Dispatcher struct {
 	census    censusTaker
 	offers    *message.Offers
 	offersDue bool
+	heat      heat
 	quotas    map[quotaKey]*quota
 }
 

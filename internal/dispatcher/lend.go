@@ -261,7 +261,10 @@ func (bd *board) endLoan(l *loan) {
 func (bd *board) loseLoan(l *loan, died bool) {
 	b := l.room.builder
 	lost := message.LostLoan{OnBuilder: l.onBuilder(), Counts: l.leased && (died || l.serial <= b.Work.received)}
-	if l.leased && !lost.Counts && !b.Leaving() {
+	if b.Leaving() { // so that the home cell takes the step as handed back
+		from := message.FromBuilder{Builder: b.Name, Message: &wire.BuilderMessage{State: b.Work.state}}
+		l.home.message().FromBuilders = append(l.home.message().FromBuilders, from)
+	} else if l.leased && !lost.Counts {
 		bd.Fleet.DoubtLink(b)
 	}
 	l.home.message().Lost = append(l.home.message().Lost, lost)
@@ -303,9 +306,10 @@ func (d *Dispatcher) passOn(b *builder, whole *wire.BuilderMessage, hello bool) 
 	if len(d.peers) == 0 {
 		return whole
 	}
-	if b.Work.state = whole.GetState(); hello {
+	if hello { // it goes by the state of the process that had the leases
 		d.restateLoans(b, whole)
 	}
+	b.Work.state = whole.GetState()
 	for _, report := range whole.GetReports() {
 		d.adoptLoan(b, report.GetLease())
 	}
@@ -375,6 +379,8 @@ func (d *Dispatcher) restateLoans(b *builder, hello *wire.BuilderMessage) {
 	for _, l := range loansOn(b) {
 		if l.leased && !restated[l.name] {
 			d.loseLoan(l, !hello.GetReconnected())
+		} else if l.leased && l.room.stopping { // that may have been lost, so it takes room again
+			d.endLoan(l)
 		}
 	}
 	for _, lease := range hello.GetRunning() {
@@ -409,6 +415,8 @@ func (d *Dispatcher) loseHome(p *peer) {
 	for _, l := range p.sortedLoans() {
 		if !l.leased {
 			d.endLoan(l)
+		} else {
+			l.room.detach() // no stop would reach its home cell, which claims it again on the next stream
 		}
 	}
 	p.greets, p.census, p.offered = false, nil, nil

@@ -137,7 +137,9 @@ func (d *Dispatcher) tickPeers(everySecond bool) {
 	if len(d.peers) == 0 {
 		return
 	}
-	d.census.due, d.offersDue = true, true
+	if d.census.due, d.offersDue = true, true; everySecond && d.now%heatWindow < time.Second {
+		d.endHeatWindow()
+	}
 	for _, p := range d.peers {
 		if !d.Fleet.RollCallBegun() && p.connected && p.awaitedUntil > 0 { // no builder has had the chance to come
 			p.awaitedUntil = d.now + greetingPatience

@@ -111,7 +111,7 @@ func mayPreempt(p *pool) bool {
 
 // victimsOn returns the attempts on b that make room for t, or nil if that cannot be done.
 func (pr *preemptor) victimsOn(b *builder, t *task, w warrant) (victims []*attempt) {
-	if b.Pool != t.pool || b.Resting() || !b.Size().Holds(t.size()) || pr.isShyOf(t, b) ||
+	if pr.leaderless || b.Pool != t.pool || b.Resting() || !b.Size().Holds(t.size()) || pr.isShyOf(t, b) ||
 		len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}

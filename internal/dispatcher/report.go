@@ -33,6 +33,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		b.Absolve()
 		result := d.resultOf(a, success)
 		d.learn(a, report, result)
+		d.noteHeat(a.task, wire.Micros(success.GetTiming().GetRun()))
 		if a.task != nil {
 			d.judgeFailures(a.task, b)
 		}

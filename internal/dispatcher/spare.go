@@ -81,13 +81,18 @@ func (p *peer) offerFor(t *task, priority wire.Priority) *message.Offer {
 	return nil
 }
 
-// lenderWithRoom returns the cell that offers t the most, or nil.
+// lenderWithRoom returns the cell that offers t the most, or nil. One on whose builders t has been tried comes last,
+// and only if those of this cell are no better.
 func (tm *term) lenderWithRoom(t *task, priority wire.Priority) (best *peer) {
-	var most *message.Offer
+	var bestRank []int
 	for _, p := range tm.peers {
 		offer := p.offerFor(t, priority)
-		if offer != nil && (most == nil || offer.Spare > most.Spare) && tm.untriedIn(t, p) > 0 {
-			best, most = p, offer
+		if offer == nil || t.holdersIn(p) == 0 {
+			continue
+		}
+		untried := t.isUntroubled() || tm.untriedIn(t, p) > 0
+		if rank := []int{count(untried), offer.Spare}; slices.Compare(rank, bestRank) > 0 && (untried || !t.hasUntried()) {
+			best, bestRank = p, rank
 		}
 	}
 	return best

@@ -114,7 +114,12 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 }
 
 // SetUnheard says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
-func (ls *lessor) SetUnheard(unheard bool) { ls.takeover.unheard = unheard }
+func (ls *lessor) SetUnheard(unheard bool) {
+	was := ls.takeover.unheard
+	if ls.takeover.unheard = unheard; was && !unheard {
+		ls.reclaimAll()
+	}
+}
 
 // SetUnstated says whether some inherited build has more wants than it has had room to state. An adopted step that no
 // build has asked for then goes by its owner.

@@ -21,7 +21,11 @@ type term struct {
 	totals  struct{ backups, stops, guessed int64 }
 
 	namesRoutes, routed bool // see token.go
+	leaderless          bool
 }
+
+// SetLeaderless says that no fact can be recorded for now. No step is stopped then, since its builder would not hear.
+func (tm *term) SetLeaderless(leaderless bool) { tm.leaderless = leaderless }
 
 func (tm *term) nextSerial() uint64 {
 	tm.serial++
@@ -30,7 +34,13 @@ func (tm *term) nextSerial() uint64 {
 
 func (tm *term) nextLeaseName() leaseName { return leaseName{tm.config.Epoch.Term, tm.nextSerial()} }
 
-func (tm *term) propose(fact *wire.Fact) { tm.effects.Facts = append(tm.effects.Facts, fact) }
+// propose gives the fact a number, unless it has one, by which the cell knows when it is applied.
+func (tm *term) propose(fact *wire.Fact) {
+	if fact.GetProposal() == 0 {
+		fact.Proposal = tm.nextSerial()
+	}
+	tm.effects.Facts = append(tm.effects.Facts, fact)
+}
 
 // mayBeRecorded is false if the trace is known to have no entry for a step.
 func (tm *term) mayBeRecorded(id step.ID) bool {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/owner"
@@ -14,20 +16,23 @@ import (
 //   - Only the facts of present epochs are proposed. One that has ended may run on, but it can record nothing. So it
 //     passes on no result, and acknowledges no report: its builders keep those for the next.
 //   - An epoch begins only once all facts of the cell's last are applied. So it finds all that the last has recorded.
+//   - An epoch on another scheduler is lasting: it begins only once the ledger has its post, and a later leader goes on
+//     with it. So a post in the ledger is always of the last epoch of that cell that has recorded anything.
 
 // A CellStream is the leader's end of its stream to a cell. Neither method may block.
 type CellStream interface {
 	Send(orders *message.Orders)
-	// HangUp ends the stream, and the epoch with it.
 	HangUp()
 }
 
-// An Appointment is a host's order to start a cell.
+// An Appointment is a host's order to start a cell, or to go on with an epoch of an earlier term.
 type Appointment struct {
 	message.Post
-	Cell   int
-	Routes route.Table
-	Index  uint64 // that the cell's copy of the ledger must reach first, in the epoch's term
+	Cell    int
+	Routes  route.Table
+	Lasting bool   // see cell.Config
+	Term    uint64 // of the leader
+	Index   uint64 // that the cell's copy of the ledger must reach first, in that term
 }
 
 // A Starter has a cell begin an epoch. It returns the new streams, of the leader and of its Owner.
@@ -35,7 +40,7 @@ type Starter func(Appointment) (CellStream, owner.Stream)
 
 type cells struct {
 	start     Starter
-	epochs    uint64 // that have begun
+	epochs    uint64 // the number of the next
 	routes    route.Table
 	all       []*cell
 	revision  uint64 // of the Map
@@ -46,8 +51,12 @@ type cells struct {
 }
 
 type cell struct {
-	post      message.Post
-	stream    CellStream // nil between epochs
+	Appointment            // zero between epochs
+	stream      CellStream // nil between epochs
+	mapped      uint64     // the revision of the Map that it has had
+	moves       []*wire.BuilderMove
+	spoken      bool // the summary is of this epoch
+	hosting
 	summary   message.Summary
 	questions message.Questions[message.FarmQuestion, message.FarmReply]
 }
@@ -55,6 +64,10 @@ type cell struct {
 // Appoint begins the first epoch of each cell. The host calls it as the term begins.
 func (l *Leader) Appoint(start Starter) {
 	l.cells.start = start
+	for number := range int(l.config.Ledger.Cells().GetCells()) {
+		// Facts are known by their numbers alone, and those of epoch 0 are like the leader's own.
+		l.cells.epochs = max(l.cells.epochs, l.config.Ledger.CellPost(number).GetNumber()+1)
+	}
 	l.beginCells(l.config.Ledger.Cells())
 }
 
@@ -65,44 +78,78 @@ func (l *Leader) beginCells(table *wire.CellTable) {
 	for range cs.routes.Cells() {
 		cs.all = append(cs.all, &cell{})
 	}
+	var vacant []int
 	for number := range cs.all {
-		l.beginEpoch(number)
+		post := message.ToPost(l.config.Ledger.CellPost(number))
+		if post.Host == l.config.Name || slices.Contains(l.hosts(), post.Host) {
+			cs.all[number].host = post.Host
+			l.startEpoch(number, post, true)
+		} else {
+			vacant = append(vacant, number)
+		}
+	}
+	for _, number := range vacant {
+		l.beginEpoch(number, false)
 	}
 	for _, asked := range slices.Clone(cs.inquiries) {
 		l.inquire(asked)
 	}
 }
 
-// Replace ends an epoch, unless that has ended, and has the cell begin the next. The host calls it when a stream to the
-// cell has ended, or is silent.
-func (l *Leader) Replace(epoch message.Epoch) {
-	number := l.cells.numberOf(epoch)
-	if number < 0 {
-		return
-	}
-	c := l.cells.all[number]
+// replace ends a cell's epoch, and has it begin the next.
+func (l *Leader) replace(number int) {
 	l.endEpoch(number)
-	l.await(&wire.Fact{}, func() {
-		if slices.Contains(l.cells.all, c) && !l.division.underWay {
-			l.beginEpoch(number)
-		}
-	})
+	l.beginEpoch(number, true)
 }
 
 // numberOf returns the cell that is in an epoch, or -1.
 func (cs *cells) numberOf(epoch message.Epoch) int {
-	return slices.IndexFunc(cs.all, func(c *cell) bool { return c.stream != nil && c.post.Epoch == epoch })
+	return slices.IndexFunc(cs.all, func(c *cell) bool { return c.stream != nil && c.Epoch == epoch })
 }
 
-func (l *Leader) beginEpoch(number int) {
+// beginEpoch is told whether facts of the last may still be on their way.
+func (l *Leader) beginEpoch(number int, unapplied bool) {
 	cs, c := &l.cells, l.cells.all[number]
-	c.post = message.Post{Host: l.config.Name, Epoch: message.Epoch{Term: l.config.Term, Number: cs.epochs}}
-	if l.config.HostFor != nil {
-		c.post.Host = l.config.HostFor(number)
+	c.host = l.chooseHost(number)
+	post := message.Post{Host: c.host, Epoch: message.Epoch{Term: l.config.Term, Number: cs.nextNumber()}}
+	lasting := post.Host != l.config.Name && len(cs.all) > 1
+	start := func() {
+		if slices.Contains(cs.all, c) && !l.division.underWay {
+			l.startEpoch(number, post, lasting)
+		}
 	}
-	cs.epochs++
-	cs.setRecording(c.post.Epoch, true)
-	leaders, owners := cs.start(Appointment{Post: c.post, Cell: number, Routes: cs.routes, Index: l.applied})
+	switch {
+	case lasting:
+		l.await(&wire.Fact{Kind: &wire.Fact_CellPosted{CellPosted: post.Wire(number)}}, start)
+	case l.config.Ledger.CellPost(number) != nil:
+		l.await(&wire.Fact{Kind: &wire.Fact_CellPosted{CellPosted: message.Post{}.Wire(number)}}, start)
+	case unapplied:
+		l.await(&wire.Fact{}, start)
+	default:
+		start()
+	}
+}
+
+// nextNumber goes round, since numbers rise from term to term for as long as some epoch lasts.
+func (cs *cells) nextNumber() uint64 {
+	for {
+		number := cs.epochs % message.EpochNumbers
+		cs.epochs++
+		inUse := slices.ContainsFunc(cs.all, func(c *cell) bool { return c.stream != nil && c.Epoch.Number == number })
+		if !inUse && (number > 0 || len(cs.all) == 1) {
+			return number
+		}
+	}
+}
+
+func (l *Leader) startEpoch(number int, post message.Post, lasting bool) {
+	cs, c := &l.cells, l.cells.all[number]
+	c.Appointment = Appointment{
+		Post: post, Cell: number, Routes: cs.routes, Lasting: lasting, Term: l.config.Term, Index: l.applied,
+	}
+	c.watch, c.mapped = watch{heard: l.now, caughtUp: l.now}, 0
+	cs.setRecording(post.Epoch, true)
+	leaders, owners := cs.start(c.Appointment)
 	c.stream = leaders
 	c.questions.Repeat()
 	l.Owner.Connect(number, owners)
@@ -115,9 +162,9 @@ func (l *Leader) beginEpoch(number int) {
 
 func (l *Leader) endEpoch(number int) {
 	if c := l.cells.all[number]; c.stream != nil {
-		l.cells.setRecording(c.post.Epoch, false)
+		l.cells.setRecording(c.Epoch, false)
 		c.stream.HangUp()
-		c.stream, c.post = nil, message.Post{}
+		c.stream, c.Appointment, c.spoken = nil, Appointment{}, false
 		l.Owner.Disconnect(number)
 	}
 }
@@ -136,7 +183,7 @@ func (cs *cells) setRecording(epoch message.Epoch, recording bool) {
 func (l *Leader) Map() message.Map {
 	m := message.Map{Routes: l.cells.routes}
 	for _, c := range l.cells.all {
-		m.Cells = append(m.Cells, c.post)
+		m.Cells = append(m.Cells, c.Post)
 	}
 	return m
 }
@@ -151,12 +198,14 @@ func (l *Leader) Record(epoch message.Epoch, facts []*wire.Fact) {
 		return
 	}
 	now, ticks := l.host.Now(), l.timekeeper.ticks()
-	for _, fact := range facts {
+	for i, fact := range facts {
 		if entry := fact.GetStepSucceeded().GetEntry(); entry != nil {
 			entry.Recorded, entry.Ticks = now.UnixMicro(), ticks
 		} else if rule := fact.GetQuarantined(); rule != nil {
-			rule.Time, rule.Since = now.UnixMicro(), new(now.UnixMicro()+rule.GetSince())
+			rule = proto.CloneOf(rule) // a lasting epoch may send it again
+			rule.Time, rule.Since = now.UnixMicro(), new(min(rule.GetTime(), now.UnixMicro())+rule.GetSince())
 			rule.Epoch = new(l.Epoch(now))
+			facts[i] = &wire.Fact{Proposal: fact.GetProposal(), Kind: &wire.Fact_Quarantined{Quarantined: rule}}
 		}
 	}
 	l.cells.mu.Lock()
@@ -173,8 +222,8 @@ func (l *Leader) HearCell(epoch message.Epoch, report *message.Report) {
 		return
 	}
 	c := l.cells.all[number]
-	if report.Summary != nil {
-		c.summary = *report.Summary
+	if c.heard = l.now; report.Summary != nil {
+		c.summary, c.spoken = *report.Summary, true
 	}
 	c.questions.Hear(report.Replies)
 }
@@ -227,8 +276,15 @@ func (l *Leader) queues() (sum message.Queues) {
 func (l *Leader) flushCells() {
 	l.seatWaiting()
 	for _, c := range l.cells.all {
-		if questions := c.questions.Unsent(); questions != nil && c.stream != nil {
-			c.stream.Send(&message.Orders{Seen: message.Seen{Applied: l.applied}, Questions: questions})
+		if c.stream == nil {
+			continue
+		}
+		orders := &message.Orders{Seen: message.Seen{Applied: l.applied}, Questions: c.questions.Unsent(), Moves: c.moves}
+		if c.moves = nil; c.mapped != l.cells.revision && len(l.cells.all) > 1 {
+			c.mapped, orders.Posts = l.cells.revision, l.Map().Cells
+		}
+		if len(orders.Posts)+len(orders.Questions)+len(orders.Moves) > 0 {
+			c.stream.Send(orders)
 		}
 	}
 }

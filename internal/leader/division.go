@@ -21,16 +21,24 @@ import (
 const (
 	// busyDivisionAfter is how long a division that no admin has asked for waits for the farm to be idle.
 	busyDivisionAfter = 30 * time.Second
+	// spreadRest is the least time from one division to the next that only spreads commands, which any user can cause.
+	spreadRest = 5 * time.Minute
+	// Builders move once cells have been uneven at two looks in a row, and at most one in movingPart, or one, at a time.
+	moveInterval = 10 * time.Second
+	movingPart   = 50
 	// seatLasts is how long a new builder keeps its cell without a row in the ledger.
 	seatLasts = time.Minute
 )
 
 type division struct {
-	farm     layout.Farm
-	fixed    int  // the number of cells that an admin has set, or 0
-	ordered  bool // an admin waits for the next division
-	underWay bool // its fact is on the way into the ledger
-	dueFor   time.Duration
+	farm        layout.Farm
+	fixed       int  // the number of cells that an admin has set, or 0
+	ordered     bool // an admin waits for the next division
+	underWay    bool // its fact is on the way into the ledger
+	dueFor      time.Duration
+	hot         []uint64      // the commands to spread at the next
+	spreadAfter time.Duration // before which no more are taken
+	uneven      bool          // at the last look
 
 	arrivals   []arrival
 	unrecorded map[string]time.Duration // when each new builder got its cell
@@ -40,7 +48,7 @@ type division struct {
 type arrival struct {
 	name  string
 	state *wire.BuilderState
-	reply func(message.Post)
+	reply func(Appointment)
 }
 
 // newDivision takes the setting of this scheduler, which counts until the ledger has one.
@@ -58,7 +66,7 @@ func newDivision(ledger *state.State, configured int) division {
 }
 
 // Seat replies with the epoch to which a builder should speak.
-func (l *Leader) Seat(name string, state *wire.BuilderState, reply func(message.Post)) {
+func (l *Leader) Seat(name string, state *wire.BuilderState, reply func(Appointment)) {
 	l.division.arrivals = append(l.division.arrivals, arrival{name, state, reply})
 }
 
@@ -78,7 +86,7 @@ func (l *Leader) seatWaiting() {
 		number, _ := d.farm.CellOf(a.name)
 		c := l.cells.all[number]
 		if c.stream != nil {
-			a.reply(c.post)
+			a.reply(c.Appointment)
 		}
 		return c.stream != nil
 	})
@@ -97,7 +105,35 @@ func (l *Leader) tickDivision() {
 		}
 		return l.now-since >= seatLasts
 	})
-	l.considerDividing(TickInterval)
+	for _, c := range l.cells.all {
+		for _, key := range c.summary.Hot {
+			if l.now >= d.spreadAfter && !slices.Contains(d.hot, uint64(key)) {
+				d.hot = append(d.hot, uint64(key))
+			}
+		}
+	}
+	if l.considerDividing(TickInterval); l.now%moveInterval == 0 {
+		l.evenOut()
+	}
+}
+
+// evenOut has builders move between the cells that there are.
+func (l *Leader) evenOut() {
+	d := &l.division
+	var moves []*wire.BuilderMove
+	if len(l.cells.all) > 1 && d.dueFor == 0 && l.isSteady() {
+		moves = d.farm.Moves(l.cells.routes.Wire())
+	}
+	for i := 0; d.uneven && i < min(len(moves), max(d.farm.Builders()/movingPart, 1)); i++ {
+		from, _ := d.farm.CellOf(moves[i].GetName())
+		l.cells.all[from].moves = append(l.cells.all[from].moves, moves[i])
+	}
+	d.uneven = len(moves) > 0
+}
+
+// isSteady reports whether every cell is in an epoch, and has its builders back.
+func (l *Leader) isSteady() bool {
+	return !slices.ContainsFunc(l.cells.all, func(c *cell) bool { return !c.spoken || !c.summary.Ready })
 }
 
 // SetCells fixes the number of cells, or with 0 lets it follow the farm's size. It returns what that still waits for,
@@ -111,7 +147,7 @@ func (l *Leader) SetCells(cells int) (waitingFor string) {
 		return "the ledger to record the change"
 	case d.ordered:
 		return "the steps that began before the upgrade to end"
-	case !l.allCells(func(s *message.Summary) bool { return s.Ready }):
+	case !l.isSteady():
 		return "the builders to join their cells"
 	}
 	return ""
@@ -122,9 +158,9 @@ func (l *Leader) considerDividing(elapsed time.Duration) {
 	if d.underWay || !wire.Fits(dividing(&wire.FarmDivided{}), l.config.Ledger.Protocol()) {
 		return
 	}
-	next := d.farm.Plan(present, d.fixed)
+	next := d.farm.Plan(present, d.fixed, d.hot)
 	if d.dueFor += elapsed; next == nil {
-		d.dueFor, d.ordered = 0, false
+		d.dueFor, d.ordered, d.hot = 0, false, nil
 		return
 	}
 	idle := len(l.builds) == 0 && l.allCells(func(s *message.Summary) bool { return s.Steps+s.Running == 0 })
@@ -145,7 +181,9 @@ func (l *Leader) divide(table *wire.CellTable) {
 	for number := range l.cells.all {
 		l.endEpoch(number)
 	}
-	d.underWay, d.ordered, d.dueFor = true, false, 0
+	if d.underWay, d.ordered, d.dueFor = true, false, 0; d.hot != nil {
+		d.hot, d.spreadAfter = nil, l.now+spreadRest
+	}
 	l.host.Propose(dividing(&wire.FarmDivided{Table: table, Moves: d.farm.Moves(table)}))
 }
 

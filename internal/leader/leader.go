@@ -74,7 +74,9 @@ type Config struct {
 	BatchRetention time.Duration
 	// Cells fixes their number, unless it is 0 or the ledger has a table.
 	Cells int
-	// HostFor, if set, names the scheduler for a cell's next epoch, in place of this one.
+	// Hosts, if set, returns a new list of the other schedulers that are fit to host cells.
+	Hosts func() []string
+	// HostFor, if set, names the scheduler of each epoch in the leader's place. The simulator uses it.
 	HostFor func(cell int) string
 	// AtWork, if set, hears of each build whose news the leader is about to take.
 	AtWork func(shard.Mark)
@@ -100,6 +102,7 @@ type Leader struct {
 
 	cells    cells
 	division division
+	bars     map[string]bar // by scheduler
 
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
@@ -125,6 +128,7 @@ func New(config Config, host Host) *Leader {
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},
 		applied: ledger.Position().Facts,
 		cells:   cells{recording: map[message.Epoch]bool{}}, division: newDivision(ledger, config.Cells),
+		bars:        map[string]bar{},
 		submissions: map[uint64]*submission{},
 		pinning:     map[uint64]func(state.Verdict){}, awaiting: map[uint64]func(){},
 	}
@@ -154,6 +158,7 @@ func (l *Leader) Tick() {
 	l.tryNext()
 	l.noteLine()
 	l.tickDivision()
+	l.checkHosts()
 }
 
 // Flush carries out all that has been decided.
@@ -195,7 +200,11 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 		case *wire.Fact_FarmDivided:
 			l.divided(fact.FarmDivided)
 		case *wire.Fact_BuilderSeen:
-			l.builderSeen(fact.BuilderSeen)
+			if outcome.Verdict != state.Differs {
+				l.builderSeen(fact.BuilderSeen)
+			}
+		case *wire.Fact_BuilderMoved:
+			l.division.farm.Move(fact.BuilderMoved.GetName(), int(fact.BuilderMoved.GetCell()))
 		case *wire.Fact_BuilderRemoved:
 			l.division.farm.Remove(fact.BuilderRemoved)
 		case *wire.Fact_EntriesLapsed:
@@ -204,7 +213,7 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 			}
 		case *wire.Fact_PinAdded, *wire.Fact_PinRenewed, *wire.Fact_PinRemoved:
 			l.pinChanged(outcome)
-		case nil:
+		case nil, *wire.Fact_CellPosted:
 			l.passed(outcome.Fact)
 		case *wire.Fact_TimePassed:
 			l.timekeeper.applied(outcome.Horizon)

@@ -88,15 +88,16 @@ func (h *term) startCell(appointment leader.Appointment) (leader.CellStream, own
 		h.starting()
 	}
 	config := cell.Config{Epoch: epoch, Ledger: h.ledger, Caches: h.caches, Now: h.Now}
-	c := cell.New(config, &stream[*message.Report]{h, func(report *message.Report) {
+	reports := &stream[*message.Report]{h, func(report *message.Report) {
 		h.Record(epoch, report.Facts)
 		h.HearCell(epoch, report)
-	}})
+	}}
+	c := cell.New(config, reports)
 	requests := &stream[*message.Requests]{term: h}
 	answers := &stream[*message.Answers]{h, func(answers *message.Answers) { h.Owner.Hear(requests, answers) }}
 	requests.deliver = c.ConnectOwner(answers).Hear
 	h.cell = c
-	return &stream[*message.Orders]{h, c.HearLeader}, requests
+	return &stream[*message.Orders]{h, func(orders *message.Orders) { c.HearLeader(reports, orders) }}, requests
 }
 
 // settle goes on until no message and no fact is on its way.

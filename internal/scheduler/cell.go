@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell"
@@ -12,46 +13,43 @@ import (
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/monitor"
-	"github.com/quarrylabs/quarry/internal/owner"
 )
 
-// This file hosts cells, each on a loop of its own, and carries their messages within the process.
+// This file hosts cells, each on a loop of its own. cellstreams.go joins them to the leader, and peers.go to
+// each other.
 
 // A cellHost is one epoch of a cell. Only its loop may call the Cell; others reach that through post and ask.
 type cellHost struct {
 	*cell.Cell
-	name   cellName
-	ctx    context.Context // ends with the epoch
-	end    context.CancelFunc
-	events *mailbox[func()]
+	name        cellName
+	loads       uint64          // of the ledger's copy, when it began
+	ctx         context.Context // ends with the epoch
+	end         context.CancelFunc
+	events      *mailbox[func()]
+	posts       *mailbox[[]message.Post] // of all cells, as the leader tells them
+	latestPosts atomic.Pointer[[]message.Post]
+	term        uint64 // of its latest leader; the loop's own
 }
 
 func (c *cellHost) post(event func()) { c.events.put(event) }
 
-// Send implements leader.CellStream.
-func (c *cellHost) Send(orders *message.Orders) { c.post(func() { c.HearLeader(orders) }) }
-
-// HangUp implements leader.CellStream.
-func (c *cellHost) HangUp() { c.end() }
-
 // hostedCells are those of one scheduler.
 type hostedCells struct {
-	mu  sync.Mutex
-	all []*cellHost // replaced, never changed. Some may have ended
+	mu      sync.Mutex
+	all     []*cellHost // replaced, never changed. Some may have ended
+	changed broadcast   // a cell has come, or has heard of other posts
 }
 
-// add returns the others that have not ended.
-func (h *hostedCells) add(c *cellHost) (others []*cellHost) {
+func (h *hostedCells) add(c *cellHost) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	others = slices.DeleteFunc(slices.Clone(h.all), func(other *cellHost) bool { return other.ctx.Err() != nil })
-	h.all = append(slices.Clip(others), c)
+	h.all = append(slices.Clip(h.all), c)
+	h.changed.raise()
 	context.AfterFunc(c.ctx, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.all = slices.DeleteFunc(slices.Clone(h.all), func(other *cellHost) bool { return other == c })
 	})
-	return others
 }
 
 func (h *hostedCells) list() []*cellHost {
@@ -62,17 +60,50 @@ func (h *hostedCells) list() []*cellHost {
 
 // find returns the cell that is in an epoch, or nil.
 func (h *hostedCells) find(epoch message.Epoch) *cellHost {
+	return h.findFunc(func(c *cellHost) bool { return c.name.epoch == epoch })
+}
+
+func (h *hostedCells) findFunc(test func(*cellHost) bool) *cellHost {
 	for _, c := range h.list() {
-		if c.name.epoch == epoch && c.ctx.Err() == nil {
+		if test(c) && c.ctx.Err() == nil {
 			return c
 		}
 	}
 	return nil
 }
 
-func (h *hostedCells) applied(outcomes []ledger.Outcome) {
-	for _, c := range h.list() {
-		c.post(func() { c.Applied(outcomes) })
+// beginPatience is how long a caller waits for an epoch, whose appointment may be slower than the news of it.
+const beginPatience = 2 * time.Second
+
+// await is findFunc for an epoch that may be about to begin.
+func (h *hostedCells) await(ctx context.Context, test func(*cellHost) bool) (c *cellHost) {
+	ctx, cancel := context.WithTimeout(ctx, beginPatience)
+	defer cancel()
+	_ = h.changed.until(ctx, func() bool { c = h.findFunc(test); return c != nil }) // c says how that ended
+	return c
+}
+
+// appliedInCells runs on the ledger's goroutine. It also teaches the scheduler the runs of other schedulers' cells.
+func (s *scheduler) appliedInCells(outcomes []ledger.Outcome) {
+	var numbers []uint64
+	for _, c := range s.cells.list() {
+		if s.endIfReloaded(c); c.ctx.Err() == nil {
+			c.post(func() { c.Applied(outcomes) })
+			numbers = append(numbers, c.name.epoch.Number)
+		}
+	}
+	for i := range outcomes {
+		fact := outcomes[i].Fact
+		if fact.GetStepSucceeded().GetLikes() != 0 && !slices.Contains(numbers, message.ProposerOf(fact)) {
+			s.likes.Hear(fact.GetStepSucceeded())
+		}
+	}
+}
+
+// endIfReloaded ends a cell whose copy of the ledger has been replaced, since it has missed facts.
+func (s *scheduler) endIfReloaded(c *cellHost) {
+	if s.ledger.State().Position().Loads != c.loads {
+		c.end()
 	}
 }
 
@@ -81,60 +112,43 @@ type streamFunc[M any] struct{ send func(M) }
 
 func (s *streamFunc[M]) Send(message M) { s.send(message) }
 
-// startCell is the leader's Starter.
-func (t *term) startCell(appointment leader.Appointment) (leader.CellStream, owner.Stream) {
-	noBuilderAfter, _ := t.config.NoBuilderAfter.Duration() // it has been validated
-	epoch := appointment.Epoch
-	c := &cellHost{name: cellName{appointment.Cell, epoch}, events: newMailbox[func()]()}
-	c.ctx, c.end = context.WithCancel(t.ctx)
-	others := t.cells.add(c) // first, so that it misses no fact
-	c.Cell = cell.New(cell.Config{
-		Epoch: epoch, Number: appointment.Cell, Routes: appointment.Routes,
-		Ledger: t.ledger.State(), Caches: t.caches, Likes: &t.likes, LeaseKey: t.config.LeaseKey,
-		NoBuilderAfter: noBuilderAfter, Now: time.Now, Calling: t.builders.calling, Departed: t.builders.departed(),
-	}, &streamFunc[*message.Report]{func(report *message.Report) {
-		if t.leader.Record(epoch, report.Facts); report.Summary != nil || len(report.Replies) > 0 {
-			t.post(func() { t.leader.HearCell(epoch, report) })
-		}
-	}})
-	requests := new(streamFunc[*message.Requests])
-	requests.send = c.join(c.ctx, func(answers *message.Answers) {
-		t.post(func() { t.leader.Owner.Hear(requests, answers) })
-	})
-	for _, other := range others { // a division ends all epochs before it begins any, so these have the same routes
-		joinPeers(c, other)
+// hostCell begins an epoch, which ends with ctx at the latest. The ledger must have reached the appointment's index.
+func (s *scheduler) hostCell(ctx context.Context, appointment leader.Appointment, reports cell.LeaderStream) *cellHost {
+	noBuilderAfter, _ := s.config.NoBuilderAfter.Duration() // it has been validated
+	c := &cellHost{
+		name: cellName{appointment.Cell, appointment.Epoch}, loads: s.ledger.State().Position().Loads, term: appointment.Term,
+		events: newMailbox[func()](), posts: newMailbox[[]message.Post](),
 	}
+	c.ctx, c.end = context.WithCancel(ctx)
+	s.cells.add(c) // first, so that it misses no fact
+	c.Cell = cell.New(cell.Config{
+		Epoch: appointment.Epoch, Number: appointment.Cell, Routes: appointment.Routes, Lasting: appointment.Lasting,
+		Ledger: s.ledger.State(), Caches: s.caches, Likes: &s.likes, LeaseKey: s.config.LeaseKey,
+		NoBuilderAfter: noBuilderAfter, Now: time.Now, Calling: s.builders.calling, Departed: s.builders.departed(),
+		Unheard: s.unheardSchedulers,
+	}, reports)
 
 	go c.watchLoad(c.ctx)
-	go runLoop(c.ctx, fmt.Sprint("cell-", appointment.Cell+1), c.events, c.Tick, func() {
+	go s.keepPeers(c)
+	tick := func() {
+		s.endIfReloaded(c)
+		c.Tick()
+	}
+	go runLoop(c.ctx, fmt.Sprint("cell-", appointment.Cell+1), c.events, tick, func() {
 		if c.Flush() {
 			c.events.ready.raise()
 		}
-		t.tallies.cellWorked(c.TakeCounts())
+		if s.tallies.cellWorked(c.TakeCounts()); c.Over() {
+			c.end()
+		}
 	})
-	return c, requests
+	c.events.ready.raise() // for its first summary
+	return c
 }
 
-// joinPeers gives a cell whose loop has yet to run a stream to another.
-func joinPeers(fresh, other *cellHost) {
-	var toOther func(*message.Loans)
-	toFresh := fresh.meet(other.ctx, other.name.number, func(loans *message.Loans) { toOther(loans) })
-	toOther = other.meet(fresh.ctx, fresh.name.number, toFresh)
-}
-
-// meet gives the cell a new stream to another, and returns the function that takes that one's messages.
-// The cell's loop calls send. The stream ends with ctx.
-func (c *cellHost) meet(ctx context.Context, number int, send func(*message.Loans)) (hear func(*message.Loans)) {
-	var peer *cell.Peer // the loop's own
-	c.post(func() { peer = c.ConnectPeer(number, &streamFunc[*message.Loans]{send}) })
-	stop := context.AfterFunc(ctx, func() { c.post(func() { c.DisconnectPeer(peer) }) })
-	context.AfterFunc(c.ctx, func() { stop() })
-	return func(loans *message.Loans) { c.post(func() { c.HearPeer(peer, loans) }) }
-}
-
-// hostedCell is for cellsServer.
+// hostedCell is for an owner, which would have to restate all its wants if it called again.
 func (s *scheduler) hostedCell(name cellName) (*cellHost, context.Context) {
-	if c := s.cells.find(name.epoch); c != nil && c.name == name {
+	if c := s.cells.await(s.ctx, func(c *cellHost) bool { return c.name == name }); c != nil {
 		return c, c.ctx
 	}
 	return nil, nil

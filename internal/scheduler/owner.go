@@ -9,9 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
-	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/owner"
-	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 // This file hosts the owner of a shard's builds, on a loop of its own.
@@ -97,11 +95,8 @@ func (h *ownerHost) dial(number int, post message.Post) owner.CellStream {
 		defer hangUp()
 		if post.Host == h.config.Name {
 			h.callOwnCell(ctx, name, stream, hear)
-		} else if member := h.roster.Members().Find(trust.RoleScheduler, post.Host); member != nil {
-			if connection, err := rpc.Dial(h.config.Credential, *member, trust.RoleScheduler); err == nil {
-				defer connection.Close()
-				callCell(ctx, connection, name, stream.outbox, hear)
-			}
+		} else if connection, err := h.colleagues.dial(post.Host); err == nil {
+			callCell(ctx, connection, name, stream.outbox, hear)
 		}
 	}()
 	return stream
@@ -109,7 +104,7 @@ func (h *ownerHost) dial(number int, post message.Post) owner.CellStream {
 
 // callOwnCell is callCell within this process, and encodes nothing.
 func (h *ownerHost) callOwnCell(ctx context.Context, name cellName, stream *cellStream, hear func(*message.Answers)) {
-	host, epoch := awaitCell(ctx, h.hostedCell, name)
+	host, epoch := h.hostedCell(name)
 	if host == nil {
 		return
 	}

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -37,21 +36,6 @@ type cellsServer struct {
 	hosted func(cellName) (*cellHost, context.Context)
 }
 
-// An owner may hear of an epoch just before its host does. If it called again, it would have to restate all its wants.
-const cellPatience, cellPoll = time.Second, 5 * time.Millisecond
-
-func awaitCell(
-	ctx context.Context, hosted func(cellName) (*cellHost, context.Context), name cellName,
-) (*cellHost, context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, cellPatience)
-	defer cancel()
-	for {
-		if host, epoch := hosted(name); host != nil || sleep(ctx, cellPoll) != nil {
-			return host, epoch
-		}
-	}
-}
-
 var errNotHosted = status.Error(codes.Unavailable, "this scheduler does not host that epoch of that cell")
 
 // Serve implements wire.CellsServer.
@@ -61,7 +45,7 @@ func (s cellsServer) Serve(call wire.Cells_ServeServer) error {
 		return err
 	}
 	wanted := cellName{int(name.GetCell()), message.Epoch{Term: name.GetTerm(), Number: name.GetNumber()}}
-	host, epoch := awaitCell(call.Context(), s.hosted, wanted)
+	host, epoch := s.hosted(wanted)
 	if host == nil {
 		return errNotHosted
 	}

@@ -44,6 +44,7 @@ var policy = rpc.Policy{
 	wire.Pinning_ServiceDesc.ServiceName:      {trust.RoleUser},
 	wire.Remedies_ServiceDesc.ServiceName:     {trust.RoleAdmin},
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
+	wire.Hosting_ServiceDesc.ServiceName:      {trust.RoleScheduler},
 	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
 	wire.Cells_ServiceDesc.ServiceName:        {trust.RoleScheduler},
 	wire.Owners_ServiceDesc.ServiceName:       {trust.RoleScheduler},
@@ -60,6 +61,7 @@ type scheduler struct {
 	wire.UnimplementedInsightServer
 	wire.UnimplementedOverviewServer
 
+	ctx     context.Context // ends when the node stops
 	config  *cluster.NodeConfig
 	roster  *cluster.Roster
 	gate    *rpc.Gate
@@ -82,6 +84,7 @@ type scheduler struct {
 	likes      likes.Table
 	cells      hostedCells
 	owners     hostedOwners
+	colleagues colleagues
 
 	mu         sync.Mutex
 	term       *term         // nil unless this node leads
@@ -123,8 +126,10 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	heap, processors := limitHeap(config.MemoryBytes, config.TraceCacheBytes), max(runtime.GOMAXPROCS(0)*3/4, 1)
 	s = &scheduler{
-		config: config, roster: roster, store: store, applied: newSignal(), heap: heap, cachePaths: map[string]*rpc.Path{},
-		changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
+		colleagues: colleagues{credential: config.Credential, roster: roster, conns: map[[2]string]*grpc.ClientConn{}},
+		config:     config, roster: roster, store: store, applied: newSignal(), heap: heap,
+		cachePaths: map[string]*rpc.Path{},
+		changed:    make(chan struct{}), finished: newMailbox[*wire.Build](),
 		caches:     leader.NewCacheWatch(roster.Members, func() { s.shard.Memo().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
@@ -151,6 +156,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterCredentialsServer(server, credentials{s: s})
 	wire.RegisterSchedulerServer(server, s)
 	wire.RegisterDispatchServer(server, s)
+	wire.RegisterHostingServer(server, hosting{scheduler: s})
 	wire.RegisterEvaluationServer(server, s)
 	wire.RegisterCellsServer(server, cellsServer{hosted: s.hostedCell})
 	wire.RegisterOwnersServer(server, ownersServer{hosted: &s.owners})
@@ -164,6 +170,8 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 
 	// The ledger outlives ctx by a hand-over.
 	leading, stopLedger := context.WithCancel(context.WithoutCancel(ctx))
+	s.ctx = leading
+	defer s.colleagues.close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return s.ledger.Run(leading) })
@@ -196,7 +204,7 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	if t, _ := s.standing(); t != nil {
 		// Steps' results matter to the leader's loop only once something else wakes it, such as an action's answer.
 		t.events.leave(func() { t.leader.Applied(outcomes) })
-		s.cells.applied(outcomes)
+		s.appliedInCells(outcomes)
 		if slices.ContainsFunc(outcomes, func(o ledger.Outcome) bool { return o.Fact.GetStepSucceeded() == nil }) {
 			t.events.ready.raise()
 		}
@@ -204,9 +212,7 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 		s.tallies.applied(outcomes)
 	} else {
 		s.noteFinished(outcomes)
-		for i := range outcomes {
-			s.likes.Hear(outcomes[i].Fact.GetStepSucceeded())
-		}
+		s.appliedInCells(outcomes)
 	}
 }
 

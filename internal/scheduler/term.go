@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/insight/usage"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
@@ -30,12 +31,15 @@ type term struct {
 
 	leader   *leader.Leader
 	unstored map[uint64]*leader.Build // whose timings are on their way into the cache, by their acceptance's index
+
+	epochs map[message.Epoch]context.Context // of the cells; each ends when the leader gives it up
 }
 
 func startTerm(s *scheduler, number uint64) *term {
 	t := &term{
 		scheduler: s, number: number, catalog: catalog.New(s.ledger.State()), snapshots: newSnapshotCache(), events: newMailbox[func()](),
 		unstored: map[uint64]*leader.Build{}, answers: newAnswerRoom(s.heap),
+		epochs: map[message.Epoch]context.Context{},
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated
@@ -43,7 +47,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note, BatchRetention: batchRetention, Cells: s.config.Cells,
+		AtWork: s.box.Note, BatchRetention: batchRetention, Cells: s.config.Cells, Hosts: s.cellHosts,
 	}, t)
 	t.post(t.leader.Resume)
 	t.leader.Appoint(t.startCell)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/cell"
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -31,80 +31,73 @@ var errEpochEnded = status.Error(codes.Unavailable, "the builder's cell has begu
 
 // Work implements wire.DispatchServer.
 func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
-	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
-		hello := &wire.BuilderMessage{}
-		if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
-			return err
-		}
-		screen(hello, s.ledger.State().Protocol())
-		ctx, hangUp := context.WithCancel(ctx)
-		defer hangUp()
-		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
-		post, err := await(ctx, t, func(reply func(message.Post)) { t.leader.Seat(name, hello.GetState(), reply) })
-		if err != nil {
-			return err
-		}
-		c := s.cells.find(post.Epoch)
-		if c == nil {
-			return errEpochEnded
-		}
-		defer context.AfterFunc(c.ctx, hangUp)()
-		var connection cell.Connection // the loop's own
-		defer c.post(func() { c.Links.Disconnect(connection) })
-		grant := trust.GrantOf(rpc.CallerCertificate(ctx))
-		refusal, err := ask(ctx, c, func() (err error) {
-			connection, err = c.ConnectBuilder(name, string(grant.Group), b, hello)
-			return err
-		})
-		if refusal != nil {
-			return errNameTaken(grant)
-		}
-		if err != nil {
-			return errEpochEnded
-		}
-
-		quiet, heard := time.NewTimer(fleet.QuietAfter), newSignal()
-		underWay := func() {
-			quiet.Reset(fleet.QuietAfter)
-			c.post(func() { c.Links.HearPiece(connection) })
-		}
-		go excuseWhileNarrow(ctx, heard, underWay)
-		// Neither Recv nor Send heeds ctx, but both end when this call returns.
-		go func() {
-			defer hangUp()
-			for {
-				message := &wire.BuilderMessage{}
-				if wire.ReceivePieces(stream, message, func() { heard.raise(); underWay() }) != nil {
-					return
-				}
-				s.tallies.fromBuilders.Inc()
-				heard.raise()
-				quiet.Reset(fleet.QuietAfter)
-				screen(message, s.ledger.State().Protocol())
-				c.post(func() { c.HearBuilder(connection, message) })
-			}
-		}()
-		go func() {
-			defer hangUp()
-			b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error {
-				s.tallies.toBuilders.Inc()
-				return wire.SendInPieces(stream, message)
-			})
-		}()
-		// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
-		var relayed bool // as of the last probe, since the builder's other calls end with this one
-		b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
-			if relayed = s.builders.usesRelay(name); relayed && acknowledged && s.missesAVoter() {
-				c.post(func() { c.Links.RelayIsSilent(connection) })
-			} else {
-				c.post(func() { c.Links.Probed(connection, acknowledged) })
-			}
-		})
-		if rpc.IsClosed(ctx) {
-			c.post(func() { c.Links.Severed(connection, relayed) })
-		}
-		return status.Error(codes.Unavailable, "the leader gave up on this stream")
+	ctx, hangUp := context.WithCancel(stream.Context())
+	defer hangUp()
+	hello := &wire.BuilderMessage{}
+	if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
+		return err
+	}
+	screen(hello, s.ledger.State().Protocol())
+	c, err := s.cellOfBuilder(ctx, hello.GetState())
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(c.ctx, hangUp)()
+	name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
+	var connection cell.Connection // the loop's own
+	defer c.post(func() { c.Links.Disconnect(connection) })
+	grant := trust.GrantOf(rpc.CallerCertificate(ctx))
+	refusal, err := ask(ctx, c, func() (err error) {
+		connection, err = c.ConnectBuilder(name, string(grant.Group), b, hello)
+		return err
 	})
+	if errors.Is(refusal, cell.ErrNameTaken) {
+		return errNameTaken(grant)
+	} else if refusal != nil || err != nil {
+		return errEpochEnded
+	}
+
+	quiet, heard := time.NewTimer(fleet.QuietAfter), newSignal()
+	underWay := func() {
+		quiet.Reset(fleet.QuietAfter)
+		c.post(func() { c.Links.HearPiece(connection) })
+	}
+	go excuseWhileNarrow(ctx, heard, underWay)
+	// Neither Recv nor Send heeds ctx, but both end when this call returns.
+	go func() {
+		defer hangUp()
+		for {
+			message := &wire.BuilderMessage{}
+			if wire.ReceivePieces(stream, message, func() { heard.raise(); underWay() }) != nil {
+				return
+			}
+			s.tallies.fromBuilders.Inc()
+			heard.raise()
+			quiet.Reset(fleet.QuietAfter)
+			screen(message, s.ledger.State().Protocol())
+			c.post(func() { c.HearBuilder(connection, message) })
+		}
+	}()
+	go func() {
+		defer hangUp()
+		b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error {
+			s.tallies.toBuilders.Inc()
+			return wire.SendInPieces(stream, message)
+		})
+	}()
+	// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
+	var relayed bool // as of the last probe, since the builder's other calls end with this one
+	b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
+		if relayed = s.builders.usesRelay(name); relayed && acknowledged && s.missesAVoter() {
+			c.post(func() { c.Links.RelayIsSilent(connection) })
+		} else {
+			c.post(func() { c.Links.Probed(connection, acknowledged) })
+		}
+	})
+	if rpc.IsClosed(ctx) {
+		c.post(func() { c.Links.Severed(connection, relayed) })
+	}
+	return status.Error(codes.Unavailable, "the leader gave up on this stream")
 }
 
 // missesAVoter reports whether a scheduler that may be a builder's relay is silent.

@@ -358,6 +358,7 @@ type CellSummary struct {
 	Applied       uint64                 `protobuf:"varint,9,opt,name=applied,proto3" json:"applied,omitempty"`
 	Peers         int32                  `protobuf:"varint,10,opt,name=peers,proto3" json:"peers,omitempty"`
 	CacheDown     bool                   `protobuf:"varint,11,opt,name=cache_down,json=cacheDown,proto3" json:"cache_down,omitempty"`
+	Unheard       []string               `protobuf:"bytes,12,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +468,13 @@ func (x *CellSummary) GetCacheDown() bool {
 		return x.CacheDown
 	}
 	return false
+}
+
+func (x *CellSummary) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
 }
 
 // Times are in microseconds.
@@ -1817,7 +1825,7 @@ const file_hosting_proto_rawDesc = "" +
 	"CellReport\x12%\n" +
 	"\x05facts\x18\x01 \x03(\v2\x0f.quarry.v1.FactR\x05facts\x120\n" +
 	"\asummary\x18\x02 \x01(\v2\x16.quarry.v1.CellSummaryR\asummary\x12.\n" +
-	"\areplies\x18\x03 \x03(\v2\x14.quarry.v1.FarmReplyR\areplies\"\xdd\x02\n" +
+	"\areplies\x18\x03 \x03(\v2\x14.quarry.v1.FarmReplyR\areplies\"\xf7\x02\n" +
 	"\vCellSummary\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x03R\x05steps\x12)\n" +
 	"\x05lines\x18\x02 \x03(\v2\x13.quarry.v1.PoolLineR\x05lines\x12\x18\n" +
@@ -1831,7 +1839,8 @@ const file_hosting_proto_rawDesc = "" +
 	"\x05peers\x18\n" +
 	" \x01(\x05R\x05peers\x12\x1d\n" +
 	"\n" +
-	"cache_down\x18\v \x01(\bR\tcacheDown\"\xb5\x01\n" +
+	"cache_down\x18\v \x01(\bR\tcacheDown\x12\x18\n" +
+	"\aunheard\x18\f \x03(\tR\aunheard\"\xb5\x01\n" +
 	"\bPoolLine\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\x03R\x05slots\x12\x1a\n" +
 	"\bstanding\x18\x02 \x01(\x03R\bstanding\x12\x14\n" +

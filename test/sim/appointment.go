@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/cell"
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/owner"
@@ -14,17 +15,19 @@ import (
 )
 
 // This file starts the cells for a leader, and carries the two streams of each: the leader's own, and its owner's.
-// Each has its own delays, and the end of either ends the epoch.
+// Each has its own delays, and the end of either ends both.
 
-// cellPatience is the silence after which a leader replaces a cell.
-const cellPatience = 2 * time.Second
+// streamPatience is the silence after which either end gives up on those streams.
+const streamPatience = 3 * time.Second
 
-// An appointment is the streams of one epoch.
+// An appointment is the streams of one epoch to one leader.
 type appointment struct {
 	leader.Appointment
-	by   *term
-	life *cellLife
-	over bool // the leader has ended it
+	by     *term
+	life   *cellLife
+	over   bool // the leader has ended it
+	owner  *cell.Owner
+	pinged time.Duration // by the cell's age
 
 	orders, reports   *kernel.End
 	requests, answers *kernel.End
@@ -37,19 +40,21 @@ type appointment struct {
 
 func (t *term) startCell(appointed leader.Appointment) (leader.CellStream, owner.Stream) {
 	a := &appointment{Appointment: appointed, by: t, heard: t.age, drained: map[*builder]bool{}}
-	c := &cellLife{schedulerLife: t.schedulerLife, appointment: a}
-	if appointed.Host != t.Name {
+	c := t.cluster.lives[a.Epoch]
+	if c == nil {
 		at := slices.IndexFunc(t.cluster.everyScheduler, func(s *scheduler) bool { return s.Name == appointed.Host })
-		c.schedulerLife = t.cluster.everyScheduler[at].life // which may be dead, or out of reach
+		// Its host may be dead or out of reach, and an earlier leader may have ended before it could begin the epoch.
+		c = &cellLife{schedulerLife: t.cluster.everyScheduler[at].life, appointment: a, ended: a.Epoch.Term != t.number}
+		t.cluster.lives[a.Epoch] = c
 	}
 	t.appointments, a.life = append(t.appointments, a), c
 	a.orders, a.reports = kernel.Connect(t.Process, c.Process)
 	a.requests, a.answers = kernel.Connect(t.Process, c.Process)
-	a.orders.OnClose, a.requests.OnClose, a.reports.OnClose, a.answers.OnClose = a.replace, a.replace, c.end, c.end
-	t.streams, c.streams = append(t.streams, a.orders, a.requests), []*kernel.End{a.reports, a.answers}
+	a.orders.OnClose, a.requests.OnClose, a.reports.OnClose, a.answers.OnClose = a.replace, a.replace, a.leave, a.leave
+	t.streams = append(t.streams, a.orders, a.requests)
 	a.orders.Send(func() { c.host(a) })
 	t.Every(leader.TickInterval, func() bool {
-		if t.age-a.heard > cellPatience {
+		if a.orders.Send(func() { a.pinged = c.age }); t.age-a.heard > streamPatience {
 			a.replace()
 		}
 		return !a.over && !t.ended
@@ -62,6 +67,40 @@ func (t *term) hostFor(int) string {
 		return choose().Name
 	}
 	return t.Name
+}
+
+// hosts does not know which of them it can reach.
+func (t *term) hosts() (names []string) {
+	for _, s := range t.cluster.schedulers {
+		if s.Name != t.Name && s.synced() {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// joinOwner reports whether the owner's stream is open. It may reach the cell before the leader's does.
+func (a *appointment) joinOwner() bool {
+	if a.owner == nil && !a.answers.Closed() {
+		a.owner = a.life.cell.ConnectOwner(answerStream{a})
+	}
+	return a.owner != nil
+}
+
+// leave is the end of the streams for the cell.
+func (a *appointment) leave() {
+	a.reports.Close()
+	a.answers.Close()
+	if c := a.life; !a.Lasting || c.cell == nil {
+		c.end()
+	} else {
+		c.post(func() {
+			if c.cell.DisconnectLeader(reportStream{a}); a.owner != nil {
+				c.cell.DisconnectOwner(a.owner)
+				a.owner = nil
+			}
+		})
+	}
 }
 
 // replace has the leader give up on the epoch, which may well run on.
@@ -79,7 +118,7 @@ func (s orderStream) HangUp() {
 // running returns the term's cells that are running, and whether those are all.
 func (t *term) running() (cells []*cellLife, all bool) {
 	for _, a := range t.appointments {
-		if a.life.cell != nil && a.life.Alive() && !a.life.ended {
+		if a.owner != nil && a.life.appointment == a && a.life.Alive() && !a.life.ended {
 			cells = append(cells, a.life)
 		}
 	}
@@ -93,7 +132,7 @@ func (t *term) seatBuilders() {
 		if !b.up() {
 			continue
 		}
-		t.leader.Seat(b.Name, l.table.State(), func(post message.Post) {
+		t.leader.Seat(b.Name, l.table.State(), func(post leader.Appointment) {
 			a := t.appointments[slices.IndexFunc(t.appointments, func(a *appointment) bool { return a.Epoch == post.Epoch })]
 			t.seatings++
 			seated := seating{t.number, t.seatings}
@@ -105,13 +144,20 @@ func (t *term) seatBuilders() {
 type (
 	orderStream   struct{ *appointment }
 	requestStream struct{ *appointment }
-	reportStream  struct{ *cellLife }
-	answerStream  struct{ *cellLife }
+	reportStream  struct{ *appointment }
+	answerStream  struct{ *appointment }
 )
 
 func (s orderStream) Send(orders *message.Orders) {
-	c := s.life
-	s.orders.Send(func() { c.post(func() { c.cell.HearLeader(orders) }) })
+	c, heard := s.life, message.ToOrders(proto.CloneOf(orders.Wire()))
+	s.orders.Send(func() {
+		c.post(func() {
+			if c.cell.HearLeader(reportStream(s), heard) && heard.Posts != nil {
+				c.posts = heard.Posts
+				c.callPeers()
+			}
+		})
+	})
 }
 
 func (s requestStream) Send(requests *message.Requests) {
@@ -120,13 +166,18 @@ func (s requestStream) Send(requests *message.Requests) {
 	s.requests.Send(func() {
 		requests, err := s.decoder.Decode(encoded)
 		c.cluster.must(err)
-		c.post(func() { c.owner.Hear(requests) })
+		c.post(func() {
+			if s.joinOwner() {
+				s.owner.Hear(requests)
+			}
+		})
 	})
 }
 
 func (s reportStream) Send(report *message.Report) {
 	t := s.by
-	s.noteStops(report.Facts)
+	s.life.noteStops(report.Facts)
+	report = message.ToReport(proto.CloneOf(report.Wire()))
 	s.reports.Send(func() {
 		s.heard = t.age
 		t.leader.Record(s.Epoch, report.Facts)
@@ -140,7 +191,7 @@ func (s answerStream) Send(answers *message.Answers) {
 	s.answers.Send(func() {
 		answers, err := message.ToAnswers(encoded)
 		t.cluster.must(err)
-		t.post(func() { t.leader.Owner.Hear(requestStream{s.appointment}, answers) })
+		t.post(func() { t.leader.Owner.Hear(requestStream(s), answers) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -13,18 +14,21 @@ import (
 
 // This file hosts the production Cell on a scheduler, with a simulated loop, and serves the builders' streams.
 
-const tallyEpochs = "epochs of a cell after a term's first"
+const (
+	tallyEpochs  = "epochs of a cell after a term's first"
+	tallyResumed = "epochs that have outlasted a leader"
+)
 
 // A cellLife is one epoch of a cell.
 type cellLife struct {
 	*schedulerLife
-	*appointment
-	cell   *cell.Cell // nil until the scheduler's copy of the ledger has caught up
-	owner  *cell.Owner
-	loads  uint64 // of that copy, when the cell began
-	ended  bool
-	age    time.Duration // in ticks, so without pauses
-	events []func()
+	*appointment            // of its latest leader
+	cell         *cell.Cell // nil until the scheduler's copy of the ledger has caught up
+	posts        []message.Post
+	loads        uint64 // of that copy, when the cell began
+	ended        bool
+	age          time.Duration // in ticks, so without pauses
+	events       []func()
 
 	heardOf, actedOn uint64            // the last fact that the cell has heard of, and that by its last turn
 	stops            []*wire.Fact      // reported in this turn
@@ -33,9 +37,26 @@ type cellLife struct {
 	peers            map[int]*peerStream // the latest to each other cell
 }
 
-// host takes a leader's order to start a cell.
-func (l *schedulerLife) host(a *appointment) {
-	c := a.life
+// host takes a leader's order to start the cell, or to go on with it.
+func (c *cellLife) host(a *appointment) {
+	if c.streams = append(c.streams, a.reports, a.answers); a.Term == c.Epoch.Term {
+		c.start()
+	} else if c.ended || c.cell == nil || a.Term < c.Term {
+		a.leave()
+	} else {
+		c.cluster.checker.tally[tallyResumed]++
+		c.appointment, a.pinged = a, c.age
+		c.post(func() {
+			c.cell.ConnectLeader(reportStream{a}, a.Index)
+			if !a.joinOwner() {
+				a.leave()
+			}
+		})
+	}
+}
+
+func (c *cellLife) start() {
+	l := c.schedulerLife
 	l.cells = append(l.cells, c)
 	c.followLedger()
 	l.Every(cell.TickInterval, func() bool {
@@ -43,18 +64,22 @@ func (l *schedulerLife) host(a *appointment) {
 			c.age += cell.TickInterval
 			c.post(c.cell.Tick)
 			c.post(c.callPeers)
+			if c.Lasting && c.age-c.pinged > streamPatience && !c.reports.Closed() {
+				c.leave()
+			}
 		}
 		return !c.ended
 	})
 }
 
-// followLedger begins the epoch once the copy is far enough. It ends it when the copy is replaced, or has a later term.
+// followLedger begins the epoch once the copy is far enough. It ends it when the copy is replaced, or has a later term
+// which the epoch cannot outlast.
 func (c *cellLife) followLedger() {
 	switch position := c.replica.State().Position(); {
 	case c.ended:
-	case position.Term > c.Epoch.Term || c.cell != nil && position.Loads != c.loads:
+	case position.Term > c.Epoch.Term && !c.Lasting || c.cell != nil && position.Loads != c.loads:
 		c.end()
-	case c.cell == nil && position.Term == c.Epoch.Term && position.Facts >= c.Index:
+	case c.cell == nil && position.Term >= c.Epoch.Term && position.Facts >= c.Index:
 		c.loads, c.heardOf, c.actedOn = position.Loads, position.Facts, position.Facts
 		c.begin()
 	}
@@ -70,13 +95,21 @@ func (c *cellLife) begin() {
 		c.stopped[string(counts.GetId())] = counts.GetTimes()
 	}
 	c.cell = cell.New(cell.Config{
-		Epoch: c.Epoch, Number: c.Cell, Routes: c.Routes,
-		Ledger: c.replica.State(), Caches: c.caches, LeaseKey: []byte("key"), Now: c.Wall,
-	}, reportStream{c})
-	c.owner = c.cell.ConnectOwner(answerStream{c})
+		Epoch: c.Epoch, Number: c.Cell, Routes: c.Routes, Lasting: c.Lasting,
+		Ledger: c.replica.State(), Caches: c.caches, LeaseKey: []byte("key"), Now: c.Wall, Unheard: c.unheard,
+	}, reportStream{c.appointment})
+	c.joinOwner()
 	c.peers = map[int]*peerStream{}
-	c.post(c.callPeers)
 	c.After(0, c.turn) // for what has come meanwhile
+}
+
+func (c *cellLife) unheard() (names []string) {
+	for _, s := range c.cluster.schedulers {
+		if !s.up() || !c.Reaches(s.Machine) || !s.Reaches(c.Machine) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 // end is the death of the cell alone.
@@ -108,7 +141,9 @@ func (c *cellLife) turn() {
 	for _, event := range events {
 		event()
 	}
-	if c.cell.Flush() {
+	if more := c.cell.Flush(); c.cell.Over() {
+		c.end()
+	} else if more {
 		c.post(func() {})
 	}
 	c.actedOn = c.heardOf
@@ -168,7 +203,11 @@ func (c *cellLife) receive(stream *workStream, message *wire.BuilderMessage) {
 		c.post(func() {
 			var err error
 			stream.connection, err = c.cell.ConnectBuilder(stream.builder.Name, "", stream, message)
-			c.cluster.must(err)
+			if errors.Is(err, cell.ErrOtherCell) {
+				stream.HangUp()
+			} else {
+				c.cluster.must(err)
+			}
 		})
 	}
 }

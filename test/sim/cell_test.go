@@ -15,6 +15,7 @@ func TestStormsOfARoamingCell(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tally := runStorms(t, seedsOver(3), func(c *cluster) {
 				c.cellHost = func() *scheduler { return kernel.Pick(c.Kernel, c.schedulers) }
+				c.founded = func() { c.Schedule(c.Within(5*time.Second), (&nemesis{cluster: c}).killCell) }
 				script(c)
 			})
 			if tally["runs"] >= 20 && tally[tallyEpochs] == 0 {

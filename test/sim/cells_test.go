@@ -8,7 +8,8 @@ import (
 )
 
 // The usual storms, with the same checks, on a farm of two to four cells. Most cells have one builder, so they often
-// have none. In half of the runs each epoch begins on any scheduler.
+// have none. In half of the runs each epoch begins on a random scheduler, and not on
+// that of the leader's choice.
 func TestStormsOfSeveralCells(t *testing.T) {
 	workspaceStorm := func(c *cluster) {
 		c.workload.project = model.NewProject(c.Random, false)

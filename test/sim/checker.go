@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
@@ -66,6 +67,7 @@ type checker struct {
 	idleSince map[*leader.Build]time.Duration
 
 	granted, aborted []*leaseFate             // in this turn of a leader's loop
+	lent             []message.Grant          // likewise
 	quickest         map[string]time.Duration // of the runs with each command, and with each name
 	quiet            *quietWatch              // nil if faults may strike
 	progress         *progressWatch           // nil but in an overflowStorm

@@ -92,8 +92,16 @@ func (k *checker) judgeTurn(c *cellLife, drained map[*builder]bool) {
 	c.stops = nil
 	granted, aborted := k.granted, k.aborted
 	k.granted, k.aborted = nil, nil
+	for _, b := range k.cluster.builders {
+		isLent := slices.ContainsFunc(k.lent, func(g message.Grant) bool { return g.Builder == b.Name })
+		if isLent && drained[b] && c.drained[b] {
+			k.failf(ruleRoom, "%s is drained, and is lent", b.Name)
+		}
+	}
+	k.lent = nil
 	for _, f := range granted {
-		if k.checkRoom(f.stream); drained[f.stream.builder.self] && c.drained[f.stream.builder.self] {
+		// A drain waits for the lease of room that was lent before it.
+		if k.checkRoom(f.stream); f.loan.home == nil && drained[f.stream.builder.self] && c.drained[f.stream.builder.self] {
 			k.failf(ruleRoom, "%s is drained, and is given %s", f.stream.builder.Name, f)
 		}
 		if k.progress != nil {

@@ -91,7 +91,7 @@ func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates [
 // checkUnrecorded takes a cell's new lease. Only a rerun may be for a step that it could know to have an entry.
 func (k *checker) checkUnrecorded(c *cellLife, lease *wire.Lease) {
 	entry := k.trace[wire.ToDigest(lease.GetId())]
-	if entry != nil && c.Epoch.Term == k.term && entry.Index <= c.actedOn && !lease.GetRerun() {
+	if entry != nil && c.Term == k.term && entry.Index <= c.actedOn && !lease.GetRerun() {
 		k.failf(ruleOnce, "%s runs, though it has had an entry since index %d", lease.GetStepName(), entry.Index)
 	}
 }

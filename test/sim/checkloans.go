@@ -41,6 +41,7 @@ func (k *checker) sentLoans(from *cellLife, loans *message.Loans) {
 			k.loan(name).given = true
 		}
 	}
+	k.lent = append(k.lent, loans.Grants...)
 	for _, stop := range loans.Stopped {
 		k.tally[tallyStoppedLoans]++
 		k.loan(stop.Name).stopped = true

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -43,11 +44,12 @@ type cluster struct {
 	shape          shape
 	hotBytes       int64             // for the entries in each scheduler's memory; 0 is plenty
 	cells          int               // as the schedulers' files fix it, or 0
-	cellHost       func() *scheduler // for the next epoch; nil for the leader, as in production
-	lists          []config.Members  // all that have been in force
-	permit         config.Permit     // the operator's
-	spareCaches    int               // nodes that run from the start, and are not listed
-	founded        func()            // if not nil, called once the cluster is ready
+	cellHost       func() *scheduler // for the next epoch; nil for the leader's choice
+	lives          map[message.Epoch]*cellLife
+	lists          []config.Members // all that have been in force
+	permit         config.Permit    // the operator's
+	spareCaches    int              // nodes that run from the start, and are not listed
+	founded        func()           // if not nil, called once the cluster is ready
 	schedulers     []*scheduler
 	everyScheduler []*scheduler // removed ones too
 	caches         []*cacheNode
@@ -60,7 +62,10 @@ type cluster struct {
 
 // simulate runs a script against a cluster that is yet to be founded, and returns the first violation.
 func simulate(seed uint64, transcript io.Writer, script func(*cluster)) (err error) {
-	c := &cluster{Kernel: kernel.New(seed), hotBytes: [...]int64{0, 1, 4 << 10}[seed%3]}
+	c := &cluster{
+		Kernel: kernel.New(seed), lives: map[message.Epoch]*cellLife{},
+		hotBytes: [...]int64{0, 1, 4 << 10}[seed%3],
+	}
 	c.Transcript, c.checker, c.workload = transcript, newChecker(c), newWorkload(c)
 	defer c.Close()
 	defer func() {
@@ -119,8 +124,20 @@ func (c *cluster) setCells(cells int) {
 // await runs the cluster until done. It is a violation if that takes longer than limit.
 func (c *cluster) await(what string, limit time.Duration, done func() bool) {
 	if !c.run(limit, done) {
+		c.noteWaits()
 		c.checker.failf(ruleEnds, "waited %v for %s", limit, what)
 		panic(c.checker.violation)
+	}
+}
+
+// noteWaits puts into the transcript what the cells say of each unfinished build.
+func (c *cluster) noteWaits() {
+	cells, _ := c.running()
+	for _, life := range cells {
+		for _, b := range life.by.builds {
+			reply := life.inspect(b.Record.GetId(), message.Obstacles)
+			c.Notef("in cell %d, %s runs %v, and waits: %v", life.Cell, b.Record.GetId(), reply.Steps, reply.Obstacles)
+		}
 	}
 }
 

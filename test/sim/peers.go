@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/cell"
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -13,7 +15,7 @@ import (
 // This file carries the streams between cells. Each has its own delays, and may break while both cells live.
 
 // peerPatience is the silence after which a host ends such a stream.
-const peerPatience = 2 * time.Second
+const peerPatience = 3 * time.Second
 
 // A peerStream is one cell's end of its stream to another.
 type peerStream struct {
@@ -32,12 +34,12 @@ func (c *cellLife) callPeers() {
 			s.close()
 		}
 	}
-	if c.over { // it hears of no later map
-		return
-	}
-	cells, _ := c.by.running()
-	for _, other := range cells {
-		if s := c.peers[other.Cell]; other.Cell > c.Cell && (s == nil || s.far.from != other) {
+	for number, post := range c.posts {
+		other := c.cluster.lives[post.Epoch]
+		if s := c.peers[number]; number > c.Cell && s != nil && s.far.from != other {
+			s.close()
+		}
+		if number > c.Cell && c.peers[number] == nil && other != nil && other.knowsOf(c) {
 			near, far := &peerStream{from: c}, &peerStream{from: other}
 			near.far, far.far = far, near
 			near.end, far.end = kernel.Connect(c.Process, other.Process)
@@ -45,6 +47,10 @@ func (c *cellLife) callPeers() {
 			near.end.Send(func() { other.post(far.open) })
 		}
 	}
+}
+
+func (c *cellLife) knowsOf(other *cellLife) bool {
+	return c.Alive() && !c.ended && other.Cell < len(c.posts) && c.posts[other.Cell].Epoch == other.Epoch
 }
 
 func (s *peerStream) open() {
@@ -68,6 +74,7 @@ func (s *peerStream) close() {
 func (s *peerStream) Send(loans *message.Loans) {
 	k, to := s.from.cluster.checker, s.far.from
 	k.sentLoans(s.from, loans)
+	loans = message.ToLoans(proto.CloneOf(loans.Wire()))
 	s.end.Send(func() {
 		to.post(func() {
 			k.heardLoans(loans)

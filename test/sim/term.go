@@ -44,12 +44,16 @@ type term struct {
 func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number, ending: map[string]bool{}, employed: map[string]*evaluatorStream{}}
 	t.heardOf, t.changing = l.replica.State().Position().Facts, map[*builder]bool{}
-	t.leader = leader.New(leader.Config{
+	config := leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
 		BusyFacts:  busyFacts,
-		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30), Cells: l.cluster.cells, HostFor: t.hostFor,
-	}, t)
+		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30), Cells: l.cluster.cells, Hosts: t.hosts,
+	}
+	if l.cluster.cells == 0 || l.cluster.cellHost != nil {
+		config.HostFor = t.hostFor
+	}
+	t.leader = leader.New(config, t)
 	t.post(func() {
 		t.leader.Resume()
 		t.leader.Appoint(t.startCell)

@@ -20,6 +20,8 @@ const (
 	maxAutomatic    = 16
 	// By itself a platform is divided only into parts of at least buildersPerPart.
 	buildersPerPart = 32
+	// maxSpread bounds the commands that are spread, since each want is compared with all. The oldest gives way.
+	maxSpread = 32
 )
 
 // A Farm is the builders, as far as their cells depend on them. Its zero value has none.
@@ -70,6 +72,15 @@ func (f *Farm) put(s *seat) {
 	p.loads[s.cell].add(s, 1)
 }
 
+// Move takes a builder's move that the ledger has recorded.
+func (f *Farm) Move(name string, cell int) {
+	if s := f.seats[name]; s != nil {
+		moved := *s
+		moved.cell = cell
+		f.put(&moved)
+	}
+}
+
 // Remove forgets a builder.
 func (f *Farm) Remove(name string) {
 	s := f.seats[name]
@@ -83,6 +94,9 @@ func (f *Farm) Remove(name string) {
 		delete(f.platforms, s.platform)
 	}
 }
+
+// Builders returns how many there are.
+func (f *Farm) Builders() int { return len(f.seats) }
 
 // CellOf returns a builder's cell, if it has one.
 func (f *Farm) CellOf(name string) (cell int, known bool) {
@@ -146,10 +160,13 @@ func resized(table *wire.CellTable, entry *wire.PlatformCells, builders int) *wi
 }
 
 // Plan returns the table that the farm should have in place of the present one, or nil if that will do. fixed is the
-// number of cells that an admin has set, or 0.
-func (f *Farm) Plan(present *wire.CellTable, fixed int) *wire.CellTable {
+// number of cells that an admin has set, or 0. hot are more commands to spread.
+func (f *Farm) Plan(present *wire.CellTable, fixed int, hot []uint64) *wire.CellTable {
 	cells := cmp.Or(fixed, suit(count(present), len(f.seats), buildersPerCell, maxAutomatic))
-	next := &wire.CellTable{Cells: uint32(cells), Fixed: fixed > 0, Spread: present.GetSpread()}
+	next := &wire.CellTable{Cells: uint32(cells), Fixed: fixed > 0}
+	if spread := slices.Concat(present.GetSpread(), hot); cells > 1 {
+		next.Spread = spread[max(len(spread)-maxSpread, 0):]
+	}
 	var taken [cluster.MaxCells]int // builders, of the platforms so far
 	for _, name := range f.largestFirst() {
 		entry, builders := entryOf(present, name), f.platforms[name].builders

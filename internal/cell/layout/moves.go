@@ -61,11 +61,10 @@ func (f *Farm) Divided(fact *wire.FarmDivided) {
 		moves[move.GetName()] = int(move.GetCell())
 	}
 	for _, s := range slices.Collect(maps.Values(f.seats)) {
-		moved := *s
-		if cell, moves := moves[s.name]; moves {
-			moved.cell = cell
+		cell, moved := moves[s.name]
+		if !moved {
+			cell = s.cell
 		}
-		moved.cell %= count(fact.GetTable())
-		f.put(&moved)
+		f.Move(s.name, cell%count(fact.GetTable()))
 	}
 }

@@ -1,8 +1,9 @@
 // Package message has all that passes between a cell and the rest of the schedulers. A cell has one stream to the
-// leader, and one to each owner of builds:
+// leader, one to each owner of builds, and one to each other cell:
 //
 //	owner  -- Requests -->  cell  -- Report -->  leader
 //	owner  <-- Answers --   cell  <-- Orders --  leader
+//	                        cell  <-- Loans -->  cell
 //
 // Each message is a batch of plain data. Once it is sent, its sender changes nothing in it, and nothing that it
 // points to. So it can be handed to another goroutine as it is, or be encoded for another machine.

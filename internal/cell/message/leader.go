@@ -1,13 +1,17 @@
 package message
 
 import (
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Orders go from the leader to a cell.
 type Orders struct {
 	Seen
+	Posts     []Post // as in a Map, or nil if they are as before. They are for the cell's host
 	Questions []Numbered[FarmQuestion]
+	// Moves ask the cell to give builders to others. It may give another builder of the same size, or none.
+	Moves []*wire.BuilderMove
 }
 
 // A Report goes from a cell to the leader. Its parts take effect in the order of the fields.
@@ -28,6 +32,14 @@ type Summary struct {
 	Ready bool
 	// Routed says that each of its leases names the key of its command, so that its step can go to another cell.
 	Routed bool
+	Hot    []route.Key // the commands that have lately filled much of the cell
+
+	// How well its host serves it:
+	Applied   uint64   // the index of the last fact that it has heard of
+	Peers     int      // the cells to which it has a stream
+	Unheard   []string // the schedulers that do not answer its host
+	CacheDown bool
+
 	// ImagesSettled is false while a build that was accepted now would be tied to an image that is about to go.
 	ImagesSettled bool
 	// CanaryImages are those for a build that is to try a new release.

@@ -49,6 +49,7 @@ type Builder[B, P any] struct {
 	health      health
 	punctuality punctuality
 	credit      credit
+	move        move
 	leaving     bool // by its own wish, for as long as its process lives
 	draining    bool // by an admin's, until that is undone
 
@@ -234,6 +235,9 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 
 // publish proposes what the next leader should know of b, if that has changed.
 func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
+	if b.move.proposed {
+		return
+	}
 	platform, memory := b.seen.GetPlatform(), b.seen.GetStepMemory()
 	if b.platform != nil {
 		platform, memory = b.platform.Name, b.stepMemory

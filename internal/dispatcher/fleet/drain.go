@@ -8,6 +8,9 @@ func (f *Fleet[B, P]) IsLast(name string) bool {
 	return b.Pool != nil && b.platform.Slots() == b.Slots
 }
 
+// Moving reports whether a known builder is on its way to another cell. No change of it can be recorded meanwhile.
+func (f *Fleet[B, P]) Moving(name string) bool { return f.builders[name].move.pending }
+
 // Undecided says what IsLast has yet to learn of a known builder, or "" if nothing.
 func (f *Fleet[B, P]) Undecided(name string) (waitingFor string) {
 	if b := f.builders[name]; b.expected {

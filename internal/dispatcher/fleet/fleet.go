@@ -126,6 +126,7 @@ func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
 	}
 	for _, b := range f.roster {
 		f.check(b, before/time.Second != f.now/time.Second)
+		f.checkMove(b)
 	}
 	f.forget(f.hasDeparted)
 	f.dropUnused()

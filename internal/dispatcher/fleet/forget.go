@@ -16,17 +16,26 @@ func (f *Fleet[B, P]) isLongGone(b *Builder[B, P]) bool {
 
 // hasDeparted spares a builder that an admin has drained, so that it takes no work if it returns.
 func (f *Fleet[B, P]) hasDeparted(b *Builder[B, P]) bool {
-	return f.isLongGone(b) && !b.seen.GetUp() && !b.draining
+	return f.isLongGone(b) && !b.seen.GetUp() && !b.draining && !b.move.pending
 }
 
 // forget drops builders, none of which is up, here and from the ledger.
 func (f *Fleet[B, P]) forget(gone func(*Builder[B, P]) bool) {
 	for _, b := range f.roster {
 		if gone(b) {
-			b.Cool()
-			delete(f.builders, b.Name)
 			f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderRemoved{BuilderRemoved: b.Name}})
 		}
 	}
-	f.roster = slices.DeleteFunc(f.roster, gone)
+	f.drop(gone)
+}
+
+func (f *Fleet[B, P]) drop(gone func(*Builder[B, P]) bool) {
+	f.roster = slices.DeleteFunc(f.roster, func(b *Builder[B, P]) bool {
+		if !gone(b) {
+			return false
+		}
+		b.Cool()
+		delete(f.builders, b.Name)
+		return true
+	})
 }

@@ -56,7 +56,8 @@ func (f *Fleet[B, P]) PoolOf(b *Builder[B, P]) *Pool[B, P] {
 
 // reconsiderPool puts a connected builder in its pool if it is fit for work, and else takes it out.
 func (f *Fleet[B, P]) reconsiderPool(b *Builder[B, P]) {
-	if b.image == (content.Digest{}) || b.problem != "" || b.health.ejected || b.draining || b.leaving || b.absent {
+	if b.image == (content.Digest{}) || b.problem != "" || b.health.ejected || b.draining || b.leaving || b.absent ||
+		b.move.pending {
 		f.leavePool(b)
 	} else if b.Pool == nil {
 		f.joinPool(b, f.Pool(b.platform.Name, b.image))

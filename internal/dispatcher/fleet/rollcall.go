@@ -25,9 +25,14 @@ func (f *Fleet[B, P]) arrived(b *Builder[B, P]) {
 	if b.expected || !r.anyArrived {
 		r.begun, r.anyArrived, r.lastArrival = true, true, f.now
 	}
-	if b.Awaited = b.expected; b.expected {
+	b.Awaited = b.expected
+	f.answerRollCall(b)
+}
+
+func (f *Fleet[B, P]) answerRollCall(b *Builder[B, P]) {
+	if b.expected {
 		b.expected = false
-		r.expected--
+		f.rollCall.expected--
 	}
 }
 
@@ -63,8 +68,7 @@ func (f *Fleet[B, P]) checkRollCall() {
 	}
 	for _, b := range f.roster {
 		if b.expected && (waited >= patience || b.departed && waited >= reconnectWithin) {
-			b.expected = false
-			r.expected--
+			f.answerRollCall(b)
 			f.publish(b, false)
 		}
 	}

@@ -24,6 +24,7 @@ import (
 const (
 	PrefixCells         = 'C' // which table
 	PrefixTold          = 'F' // build id, place among its told failures
+	PrefixPost          = 'H' // cell
 	PrefixLaterRun      = 'I' // step id, complement of the ledger index
 	PrefixLaterReports  = 'J' // step id
 	PrefixLapse         = 'K' // index

@@ -131,7 +131,11 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 	case *wire.Fact_BuildsForgotten:
 		return a.forget(kind.BuildsForgotten)
 	case *wire.Fact_BuilderSeen:
-		return put(a, disk.PrefixBuilder, a.builders, kind.BuilderSeen.GetName(), kind.BuilderSeen)
+		return a.see(kind.BuilderSeen)
+	case *wire.Fact_BuilderMoved:
+		return a.move(kind.BuilderMoved.GetName(), kind.BuilderMoved.GetCell())
+	case *wire.Fact_CellPosted:
+		return a.post(kind.CellPosted)
 	case *wire.Fact_FarmDivided:
 		return a.divide(kind.FarmDivided)
 	case *wire.Fact_StepStopped:

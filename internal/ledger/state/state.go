@@ -53,6 +53,7 @@ type State struct {
 	pins         map[string]*wire.Pin
 	members      map[string]*wire.MemberList
 	cells        map[string]*wire.CellTable
+	posts        map[string]*wire.CellPost
 }
 
 // New returns the state on a disk. Load comes next.
@@ -96,6 +97,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixIncarnation, &s.incarnations),
 		loadTable(s.disk, disk.PrefixMembers, &s.members),
 		loadTable(s.disk, disk.PrefixCells, &s.cells),
+		loadTable(s.disk, disk.PrefixPost, &s.posts),
 	)
 }
 

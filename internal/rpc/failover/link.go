@@ -49,6 +49,7 @@ type Link struct {
 	asked      atomic.Pointer[time.Time] // when the last call began
 	uninformed context.Context           // ends with the first word of a scheduler, or the wait for that
 	inform     context.CancelFunc
+	visit      atomic.Pointer[visit] // while a builder speaks to a cell that is not the leader's own
 
 	mu       sync.Mutex
 	closed   bool
@@ -177,24 +178,40 @@ func (c *contact) close() {
 // Roster returns the roster that the link keeps current.
 func (l *Link) Roster() *cluster.Roster { return l.roster }
 
-// Backlog is that of the direct path to the leader, or 0 if none is in use.
+// directPath returns that to the leader, or to the host of a builder's cell; or nil if none is in use.
+func (l *Link) directPath() *rpc.Path {
+	if v := l.visit.Load(); v != nil {
+		return v.path.Load()
+	} else if reign := l.look().reign; reign != nil {
+		return reign.way.path
+	}
+	return nil
+}
+
+// Backlog is that of the direct path to the leader, or to the host of a builder's cell. It is 0 if none is in use.
 func (l *Link) Backlog() time.Duration {
-	if reign := l.look().reign; reign != nil && reign.way.path != nil {
-		return reign.way.path.Backlog()
+	if path := l.directPath(); path != nil {
+		return path.Backlog()
 	}
 	return 0
 }
 
-// ResetIfStuck breaks the direct path to the leader if its Backlog is that long, unless the leader's link is narrow.
+// ResetIfStuck breaks that path if its Backlog is that long, unless the link at its far end is narrow.
 func (l *Link) ResetIfStuck(backlog time.Duration) {
-	reign := l.look().reign
-	if reign != nil && reign.way.path != nil && reign.way.path.Backlog() >= backlog && !l.LeaderIsNarrow() {
-		reign.way.path.Reset()
+	if path := l.directPath(); path != nil && path.Backlog() >= backlog && !l.LeaderIsNarrow() {
+		path.Reset()
 	}
 }
 
-// LeaderIsNarrow reports whether the leader has said that heartbeats fill its link.
+// LeaderIsNarrow reports whether the leader, or the host of a builder's cell, has said that heartbeats fill its link.
 func (l *Link) LeaderIsNarrow() bool {
+	if v := l.visit.Load(); v != nil {
+		return v.narrow.Load()
+	}
+	return l.leaderIsNarrow()
+}
+
+func (l *Link) leaderIsNarrow() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.view.reign != nil && l.view.reign.way.standing.GetNarrow()

@@ -61,7 +61,10 @@ func (k *Kernel) latency() time.Duration {
 	return 100*time.Microsecond + k.Within(time.Millisecond)
 }
 
-func (p *Process) reaches(to *Process) bool { return !p.dead && !p.unreachable[to.Machine] }
+// Reaches reports whether no cut lies on the way to another machine.
+func (m *Machine) Reaches(to *Machine) bool { return !m.unreachable[to] }
+
+func (p *Process) reaches(to *Process) bool { return !p.dead && p.Reaches(to.Machine) }
 
 // Send tries to run deliver in another process.
 func (p *Process) Send(to *Process, deliver func()) {

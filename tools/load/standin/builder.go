@@ -69,9 +69,14 @@ func newBuilder(fleet *Fleet, slots int, tool Tool) *builder {
 func (b *builder) attend(link *failover.Link) {
 	defer b.stop()
 	for b.ctx.Err() == nil {
-		_ = link.Do(b.ctx, 0, b.converse) // the table keeps all for the next stream
+		_ = link.Attend(b.ctx, b.state, b.converse) // the table keeps all for the next stream
 		pause(b.ctx, heartbeat)
 	}
+}
+
+func (b *builder) state() (state *wire.BuilderState) {
+	b.update(func() { state = b.table.State() })
+	return state
 }
 
 // update runs change with the table locked, and wakes the stream if there is news.

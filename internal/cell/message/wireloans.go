@@ -1,0 +1,131 @@
+package message
+
+import "github.com/quarrylabs/quarry/internal/wire"
+
+// This file gives the messages between two cells their wire form.
+
+// Wire converts loans.
+func (l *Loans) Wire() *wire.CellLoans {
+	encoded := &wire.CellLoans{
+		RollCall: l.RollCall, Requests: each(l.Requests, fromLoanRequest), Returned: l.Returned,
+		Claims: each(l.Claims, fromLoanRequest), Refuted: l.Refuted, Queued: l.Queued, Declined: l.Declined,
+		Overdue: each(l.Overdue, fromOnBuilder), Stopped: each(l.Stopped, fromOnBuilder), Greeted: l.Greeted,
+		ToBuilders: each(l.ToBuilders, func(to ToBuilder) *wire.PassedMessage {
+			return &wire.PassedMessage{Builder: to.Builder, To: to.Message}
+		}),
+		FromBuilders: each(l.FromBuilders, func(from FromBuilder) *wire.PassedMessage {
+			return &wire.PassedMessage{Builder: from.Builder, From: from.Message, Hello: from.Hello, Doubted: from.Doubted}
+		}),
+		Grants: each(l.Grants, func(g Grant) *wire.LoanGrant {
+			return &wire.LoanGrant{Name: g.Name, Builder: g.Builder, State: g.State, Slots: int64(g.Slots), Memory: g.Memory}
+		}),
+		Lost: each(l.Lost, func(lost LostLoan) *wire.LoanOnBuilder {
+			return &wire.LoanOnBuilder{Name: lost.Name, Builder: lost.Builder, Counts: lost.Counts}
+		}),
+	}
+	if c := l.Census; c != nil {
+		encoded.Census = &wire.CellCensus{Groups: each(c.Groups, fromGroup), Changes: each(c.Changes, fromChange)}
+	}
+	if l.Offers != nil {
+		encoded.Offers = &wire.CellOffers{Pools: each(l.Offers.Pools, fromOffer)}
+	}
+	return encoded
+}
+
+// ToLoans undoes Wire.
+func ToLoans(l *wire.CellLoans) *Loans {
+	loans := &Loans{
+		RollCall: l.GetRollCall(), Requests: each(l.GetRequests(), toLoanRequest), Returned: l.GetReturned(),
+		Claims: each(l.GetClaims(), toLoanRequest), Refuted: l.GetRefuted(), Queued: l.GetQueued(), Declined: l.GetDeclined(),
+		Overdue: each(l.GetOverdue(), toOnBuilder), Stopped: each(l.GetStopped(), toOnBuilder), Greeted: l.GetGreeted(),
+		ToBuilders: each(l.GetToBuilders(), func(to *wire.PassedMessage) ToBuilder {
+			return ToBuilder{Builder: to.GetBuilder(), Message: to.GetTo()}
+		}),
+		FromBuilders: each(l.GetFromBuilders(), func(m *wire.PassedMessage) FromBuilder {
+			return FromBuilder{Builder: m.GetBuilder(), Message: m.GetFrom(), Hello: m.GetHello(), Doubted: m.GetDoubted()}
+		}),
+		Grants: each(l.GetGrants(), func(g *wire.LoanGrant) Grant {
+			return Grant{
+				Name: g.GetName(), Builder: g.GetBuilder(), State: g.GetState(), Slots: int(g.GetSlots()), Memory: g.GetMemory(),
+			}
+		}),
+		Lost: each(l.GetLost(), func(lost *wire.LoanOnBuilder) LostLoan {
+			return LostLoan{OnBuilder: toOnBuilder(lost), Counts: lost.GetCounts()}
+		}),
+	}
+	if c := l.GetCensus(); c != nil {
+		loans.Census = &Census{Groups: each(c.GetGroups(), toGroup), Changes: each(c.GetChanges(), toChange)}
+	}
+	if l.GetOffers() != nil {
+		loans.Offers = &Offers{Pools: each(l.GetOffers().GetPools(), toOffer)}
+	}
+	return loans
+}
+
+func fromOnBuilder(on OnBuilder) *wire.LoanOnBuilder {
+	return &wire.LoanOnBuilder{Name: on.Name, Builder: on.Builder}
+}
+
+func toOnBuilder(on *wire.LoanOnBuilder) OnBuilder {
+	return OnBuilder{Name: on.GetName(), Builder: on.GetBuilder()}
+}
+
+func fromLoanRequest(r LoanRequest) *wire.LoanRequest {
+	return &wire.LoanRequest{
+		Name: r.Name, Task: wire.FromTask(r.Task), Remaining: r.Remaining.Microseconds(),
+		Build: []byte(r.Build), User: []byte(r.User), Priority: int32(r.Priority),
+		Terms: uint32(r.Terms), Stops: int32(r.Stops), NoBackup: r.NoBackup,
+		Memory: r.Memory, Disk: r.Disk, Guess: r.Guess, Alone: r.Alone, Avoid: r.Avoid, FailedOn: r.FailedOn,
+	}
+}
+
+func toLoanRequest(r *wire.LoanRequest) LoanRequest {
+	return LoanRequest{
+		Name: r.GetName(), Task: wire.ToTask(r.GetTask()), Remaining: wire.Micros(r.GetRemaining()),
+		Build: string(r.GetBuild()), User: string(r.GetUser()), Priority: wire.Priority(r.GetPriority()),
+		Terms: LoanTerms(r.GetTerms()), Stops: int(r.GetStops()), NoBackup: r.GetNoBackup(),
+		Memory: r.GetMemory(), Disk: r.GetDisk(), Guess: r.GetGuess(), Alone: r.GetAlone(),
+		Avoid: r.GetAvoid(), FailedOn: r.GetFailedOn(),
+	}
+}
+
+func fromGroup(g BuilderGroup) *wire.BuilderGroup {
+	return &wire.BuilderGroup{
+		Platform: g.Platform, Image: g.Image[:], Slots: int64(g.Slots), Memory: g.Memory, Disk: g.Disk, Count: int64(g.Count),
+		Working: g.Working, Impaired: g.Impaired, Suspect: g.Suspect, Starved: g.Starved, Outlier: g.Outlier,
+		Sidelined: g.Sidelined, Slowness: int32(g.Slowness),
+		Unsettling: g.Unsettling, Rereading: g.Rereading, Finishing: g.Finishing,
+	}
+}
+
+func toGroup(g *wire.BuilderGroup) BuilderGroup {
+	return BuilderGroup{Count: int(g.GetCount()), BuilderKind: BuilderKind{
+		Platform: g.GetPlatform(), Image: wire.ToDigest(g.GetImage()),
+		Slots: int(g.GetSlots()), Memory: g.GetMemory(), Disk: g.GetDisk(),
+		Working: g.GetWorking(), Impaired: g.GetImpaired(), Suspect: g.GetSuspect(), Starved: g.GetStarved(),
+		Outlier: g.GetOutlier(), Sidelined: g.GetSidelined(), Slowness: int8(g.GetSlowness()),
+		Unsettling: g.GetUnsettling(), Rereading: g.GetRereading(), Finishing: g.GetFinishing(),
+	}}
+}
+
+func fromChange(c SystemChange) *wire.SystemChange {
+	return &wire.SystemChange{Platform: c.Platform, Description: []byte(c.Description), File: []byte(c.File)}
+}
+
+func toChange(c *wire.SystemChange) SystemChange {
+	return SystemChange{Platform: c.GetPlatform(), Description: string(c.GetDescription()), File: string(c.GetFile())}
+}
+
+func fromOffer(o Offer) *wire.PoolOffer {
+	return &wire.PoolOffer{
+		Platform: o.Platform, Image: o.Image[:],
+		Spare: int64(o.Spare), Stoppable: int64(o.Stoppable), Slots: int64(o.Slots), Memory: o.Memory,
+	}
+}
+
+func toOffer(o *wire.PoolOffer) Offer {
+	return Offer{
+		Platform: o.GetPlatform(), Image: wire.ToDigest(o.GetImage()),
+		Spare: int(o.GetSpare()), Stoppable: int(o.GetStoppable()), Slots: int(o.GetSlots()), Memory: o.GetMemory(),
+	}
+}

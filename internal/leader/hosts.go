@@ -1,0 +1,158 @@
+package leader
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+)
+
+// This file chooses the scheduler of each cell, and replaces a cell whose host serves it badly. The only cell of a farm
+// stays with the leader, which saves a hop for each result. Several are dealt out among the schedulers that are well.
+//
+// All who need a cell can reach the leader, if need be by a relay. So a cell that somebody cannot reach comes there.
+
+const (
+	// hostPatience is the silence of a cell, or the lag of its ledger, after which it is replaced.
+	hostPatience = 2 * time.Second
+	// cutPatience is how long a cell may lack a stream to another, or a scheduler or the cache that the leader has.
+	cutPatience = 3 * time.Second
+	// A scheduler that has lost a cell gets none for a time, which doubles while it loses more.
+	shortestBar, longestBar = 15 * time.Second, 8 * time.Minute
+	// rehostInterval is the least time between two moves that only even out the schedulers.
+	rehostInterval = 5 * time.Second
+	// With so many other schedulers to take them, the leader hosts no cell, and keeps its processors for the ledger.
+	enoughHosts = 4
+)
+
+// hosting is what outlasts an epoch.
+type hosting struct {
+	host      string        // of its present or its coming epoch
+	homeUntil time.Duration // it stays with the leader
+	watch
+}
+
+// A watch is kept over one epoch.
+type watch struct {
+	heard time.Duration
+	// At caughtUp it had all the facts of the time before. The target is that of that moment.
+	caughtUp time.Duration
+	target   uint64
+	cutFor   time.Duration
+}
+
+type bar struct{ until, length time.Duration }
+
+// hosts returns the other schedulers that may get a cell.
+func (l *Leader) hosts() []string {
+	if l.config.Hosts == nil {
+		return nil
+	}
+	return slices.DeleteFunc(l.config.Hosts(), func(name string) bool { return l.now < l.bars[name].until })
+}
+
+func (l *Leader) chooseHost(number int) string {
+	if l.config.HostFor != nil {
+		return l.config.HostFor(number)
+	}
+	hosts := l.hosts()
+	if len(l.cells.all) == 1 || l.now < l.cells.all[number].homeUntil {
+		return l.config.Name
+	} else if len(hosts) < enoughHosts {
+		hosts = append(hosts, l.config.Name) // last among equals
+	}
+	return slices.MinFunc(hosts, func(a, b string) int { return l.hostedBeside(number, a) - l.hostedBeside(number, b) })
+}
+
+// hostedBeside returns how many cells a scheduler has, but for one.
+func (l *Leader) hostedBeside(number int, host string) (cells int) {
+	for other, c := range l.cells.all {
+		if other != number && c.host == host {
+			cells++
+		}
+	}
+	return cells
+}
+
+// Replace ends an epoch, unless that has ended, and has the cell begin the next. The host calls it when the stream to a
+// cell has ended.
+func (l *Leader) Replace(epoch message.Epoch) {
+	if number := l.cells.numberOf(epoch); number >= 0 {
+		l.blameHost(number, "its stream has ended")
+	}
+}
+
+// Recall brings a cell to the leader's scheduler for some time, since an owner or a builder cannot use its host.
+func (l *Leader) Recall(epoch message.Epoch, stay time.Duration) {
+	if number := l.cells.numberOf(epoch); number >= 0 {
+		c := l.cells.all[number]
+		if c.homeUntil = max(c.homeUntil, l.now+stay); c.Host != l.config.Name {
+			l.blameHost(number, "not all can reach it")
+		}
+	}
+}
+
+func (l *Leader) blameHost(number int, why string) {
+	c := l.cells.all[number]
+	slog.Warn("replacing a cell", "cell", number+1, "scheduler", c.Host, "because", why)
+	if last := l.bars[c.Host]; l.now >= last.until {
+		length := shortestBar
+		if l.now < last.until+longestBar {
+			length = min(max(2*last.length, length), longestBar)
+		}
+		l.bars[c.Host] = bar{l.now + length, length}
+	}
+	l.replace(number)
+}
+
+func (l *Leader) checkHosts() {
+	if len(l.cells.all) == 1 && l.cells.all[0].host == l.config.Name {
+		return
+	}
+	whole := !slices.ContainsFunc(l.cells.all, func(c *cell) bool { return !c.spoken })
+	for number, c := range l.cells.all {
+		if c.stream == nil || c.Host == l.config.Name {
+			continue
+		}
+		if c.spoken && c.summary.Applied >= c.target {
+			c.caughtUp, c.target = l.now, l.applied
+		}
+		cut := whole && c.summary.Peers < len(l.cells.all)-1 || slices.ContainsFunc(c.summary.Unheard, l.isHeard)
+		if c.cutFor += TickInterval; !cut && (!c.summary.CacheDown || !l.config.Caches.Writable()) {
+			c.cutFor = 0
+		}
+		switch {
+		case l.now-c.heard > hostPatience:
+			l.blameHost(number, "it is silent")
+		case l.now-c.caughtUp > hostPatience:
+			l.blameHost(number, "its copy of the ledger lags")
+		case c.cutFor > cutPatience:
+			l.Recall(c.Epoch, shortestBar)
+			whole = false // the other end may stay
+		}
+	}
+	if l.now%rehostInterval == 0 && l.config.HostFor == nil && l.isSteady() {
+		l.rehost()
+	}
+}
+
+// isHeard reports whether a scheduler speaks to the leader, and so may have the owner of some builds.
+func (l *Leader) isHeard(name string) bool {
+	e := l.evaluator(name)
+	return e != nil && e.serves() && l.now-e.heard < hostPatience
+}
+
+// rehost moves one cell, if its host should have none, or has two more than another.
+func (l *Leader) rehost() {
+	hosts := l.hosts()
+	for number, c := range l.cells.all {
+		better := l.chooseHost(number)
+		unfit := !slices.Contains(hosts, c.Host) && (c.Host != l.config.Name || len(hosts) >= enoughHosts)
+		if better != c.Host && (unfit || l.hostedBeside(number, better) < l.hostedBeside(number, c.Host)) {
+			slog.Info("moving a cell", "cell", number+1, "from", c.Host, "to", better)
+			l.replace(number)
+			return
+		}
+	}
+}
