@@ -167,6 +167,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Reading ahead](reading-ahead.md) | Who brings the large inputs of a booked step into the kernel, and when |
 | [Untouched copies](untouched-copies.md) | How a guarded builder knows that a step only read its inputs |
 | [One copy of each BPF program](one-program-a-machine.md) | How the builders of one machine share them |
+| [Fetch steps](fetching.md) | What identifies a download, who shares its failure, and where URLs are checked |
 | [SIGTERM before SIGKILL](timeouts.md) | Who is signalled at a timeout, and how long the others may live |
 | [A second reading of the cluster's limits](cluster-limits-reread.md) | Whether each proof about a loss or a hole holds |
 | [A second reading of the builders' limits](builders-limits-reread.md) | Whether each proof that there is no fix holds |
@@ -206,6 +207,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Six real projects, translated](translation-six-projects.md) | Their tests, verdicts and files beside the real tools'. |
 | [What the user of a translation vouches for](translation-what-users-vouch-for.md) | Why each line has to stay. |
 | [Commands are tested under two orders of their sources](translation-two-orders.md) | It replaces reading scripts for comparisons. Where two orders were not enough, and what the runs cost. |
+| [`quarry init` records the order of the files near a makefile](translation-recorded-order.md) | It replaces the marks of rules, which could hide an edit. |
 | [An edge's second run hands on what does not repeat](translation-encores.md) | How later edges get the order of its files, and its `~/.cache`. |
 
 ## Looking into builds

@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/download"
 	"github.com/quarrylabs/quarry/internal/builder/enclosed"
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
@@ -27,6 +28,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/mirror"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -146,6 +148,10 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 		Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = limitsOf(config)
+	for _, m := range config.Mirrors {
+		prefix, _ := mirror.ParsePrefix(m.Prefix) // the file has been checked
+		b.executor.Mirrors = append(b.executor.Mirrors, download.Credential{Prefix: prefix, Authorization: m.Authorization})
+	}
 	b.table.Memory, b.stepMemory = b.executor.Limits.TotalMemoryBytes, cmp.Or(config.StepMemoryBytes, math.MaxInt64)
 	b.table.Zone, b.born = config.Zone, time.Now()
 	return b

@@ -78,6 +78,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		Nice: int(lease.GetNice()), Generation: lease.GetGeneration(), Sample: wire.ToMounts(lease.GetSample()),
 		SetAside: min(lease.GetMemory(), b.stepMemory), Guessed: lease.GetGuessed(),
 		Usual: time.Duration(lease.GetUsual()) * time.Microsecond, Unhurried: lease.GetUnhurried(),
+		FetchFrom: lease.GetFetchFrom(),
 	}, execute.Hooks{
 		Printed: &j.log,
 		Starting: whileLeased(func() {
@@ -96,6 +97,9 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		report.PeakMemory, report.OutOfMemory = attempt.Memory()
 		if errors.Is(err, cache.ErrOverShare) {
 			report.OverShare = lease.GetUser()
+		} else if command := step.EncodedCommand(lease.GetCommand()); report.GetFailure() != nil && command.Fetch() != nil {
+			tried := command.Digest()
+			report.FailedFetch = tried[:]
 		}
 		if fault := report.GetFault(); fault == nil {
 			r.faults.Store(0)

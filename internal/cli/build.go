@@ -18,8 +18,9 @@ import (
 
 type buildCommand struct {
 	watcher
-	options client.Options
-	detach  bool
+	options   client.Options
+	detach    bool
+	fetchFrom []string // for a local cluster
 	// resubmitted keeps a cache that goes on losing sources from causing builds without end.
 	resubmitted bool
 }
@@ -49,6 +50,7 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
 	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/bugs/local-hangs.md.
 	flags.BoolVar(&b.local, "local", false, "start a cluster on this machine for this command; its data is kept")
+	addFetchFromFlag(command, &b.fetchFrom)
 	flags.StringVar(&b.options.Key, "key", "", "repeating `KEY` gives the same build instead of a new one")
 	// Reports many failures in one build. Off, since a build that is bound to fail then holds slots, and ends later.
 	// Turn it on where one report should list all, as in a nightly build. The gain is unmeasured; see
@@ -67,6 +69,12 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	flags.BoolVar(&b.options.Canary, "canary", false, "during an upgrade, run on the builders of the new release")
 	addSubmitFlags(command, &b.options)
 	return command
+}
+
+func addFetchFromFlag(command *cobra.Command, prefixes *[]string) {
+	// Lets fetch steps download. Off, since every user could then have builders read those URLs. Name each mirror
+	// that recipes need. Unmeasured; see journal/fetching.md.
+	command.Flags().StringArrayVar(prefixes, "fetch-from", nil, "let fetch steps download from the URLs below `PREFIX`")
 }
 
 func addSubmitFlags(command *cobra.Command, options *client.Options) {
@@ -94,6 +102,8 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		return usageErrorf("--label: %w", badLabel)
 	case b.detach && (b.reportsDir != "" || b.eventsFile != "" || b.cancelOnExit):
 		return usageErrorf("--detach cannot go with --reports, --events or --cancel-on-exit; give those to 'quarry wait'")
+	case len(b.fetchFrom) > 0 && !b.local:
+		return usageErrorf("--fetch-from goes only with --local; an admin sets a cluster's with 'quarry cluster fetch-from'")
 	case b.detach && b.local:
 		return usageErrorf("--detach cannot go with --local, whose cluster stops with the command")
 	case b.detach && b.outputDir != "":
@@ -113,7 +123,7 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
-		return withLocalCluster(ctx, &b.console, func(farm *client.Client) error {
+		return withLocalCluster(ctx, &b.console, b.fetchFrom, func(farm *client.Client) error {
 			b.clock.lap("start")
 			return b.build(ctx, farm, sealed)
 		})

@@ -85,6 +85,7 @@ type statusJSON struct {
 	BearsZone  *bool      `json:"bears_zone_loss,omitzero"`
 	Bears      string     `json:"bears,omitzero"`
 	Protocol   int32      `json:"protocol,omitzero"`
+	FetchFrom  []string   `json:"fetch_from,omitzero"`
 }
 
 type nodeJSON struct {
@@ -167,6 +168,7 @@ func toStepJSON(s client.Step, lost map[content.Digest]bool, reports client.Repo
 
 func toStatusJSON(status *wire.ClusterStatus) statusJSON {
 	summary := statusJSON{Leader: status.GetLeader(), Nodes: []nodeJSON{}, Bears: status.GetBears()}
+	summary.FetchFrom = status.GetFetchFrom()
 	if summary.Protocol = status.GetProtocol(); summary.Bears != "" {
 		summary.BearsZone = new(status.GetBearsZone())
 	}

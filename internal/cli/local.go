@@ -17,7 +17,9 @@ import (
 
 // withLocalCluster runs work against a cluster that lasts as long as the call.
 // Its data stays in the user's cache directory, which commands take turns to use. One that another has started shares that one's cluster.
-func withLocalCluster(ctx context.Context, console *console, work func(*client.Client) error) error {
+func withLocalCluster(
+	ctx context.Context, console *console, fetchFrom []string, work func(*client.Client) error,
+) error {
 	cacheDir, err := os.UserCacheDir()
 	if err != nil {
 		return usageErrorf("--local has nowhere to keep its data: %w", err)
@@ -38,6 +40,7 @@ func withLocalCluster(ctx context.Context, console *console, work func(*client.C
 	console.draw("starting a local cluster")
 	farm, err := localcluster.Start(ctx, localcluster.Options{
 		Dir: dir, Schedulers: 1, Caches: 1, Builders: 1, Slots: runtime.GOMAXPROCS(0), Unattended: true,
+		FetchFrom: append([]string{}, fetchFrom...), // no command inherits what an earlier one allowed
 	})
 	if err != nil {
 		return fmt.Errorf("start a local cluster in %s: %w", dir, orInterrupted(ctx, err))

@@ -154,7 +154,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		if err != nil {
 			return err
 		}
-		return withLocalCluster(ctx, &n.console, func(farm *client.Client) error {
+		return withLocalCluster(ctx, &n.console, nil, func(farm *client.Client) error {
 			n.clock.lap("start")
 			return n.build(ctx, project, farm)
 		})

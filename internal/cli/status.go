@@ -44,6 +44,9 @@ func (c *console) printStatus(status statusJSON) {
 	if status.Bears != "" {
 		c.printRow(status.Bears)
 	}
+	for _, prefix := range status.FetchFrom {
+		c.printRow("Fetch steps may download from " + prefix)
+	}
 	mixed := slices.ContainsFunc(status.Nodes, func(node nodeJSON) bool {
 		return node.Protocol != 0 && node.Protocol != status.Protocol
 	})

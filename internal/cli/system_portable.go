@@ -29,6 +29,6 @@ func isLinuxUsageError(error) bool { return false }
 
 func leaveToNinja(_ []string, _, _ io.Writer) (code int, handled bool) { return 0, false }
 
-func withLocalCluster(context.Context, *console, func(*client.Client) error) error {
+func withLocalCluster(context.Context, *console, []string, func(*client.Client) error) error {
 	return needsLinux("--local")
 }

@@ -69,6 +69,7 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 	flags.StringVar(&options.Bucket.Region, "bucket-region", "",
 		"the bucket's `region` (default: the URL's, AWS_REGION, or us-east-1)")
 	flags.StringVar(&options.Bucket.CredentialsFile, "bucket-credentials", "", "the absolute path of a `file` like ~/.aws/credentials (default: the AWS_ variables, or that file)")
+	addFetchFromFlag(command, &options.FetchFrom)
 	readCells := addCellsFlag(command)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 

@@ -85,6 +85,9 @@ func commandOf(found *wire.ResolvedStep) string {
 	if err != nil {
 		return ""
 	}
+	if command.Fetch != nil {
+		command.Run = append([]string{"fetch", command.Fetch.Integrity.String()}, command.Fetch.URLs...)
+	}
 	words := make([]string, len(command.Run))
 	for i, word := range command.Run {
 		words[i] = cmp.Or(word, `""`)

@@ -168,6 +168,9 @@ func (as *assigner) leaseAs(
 	} else {
 		lease.Origin = &wire.Origin{Build: a.owner.id}
 	}
+	if t.spec.Command.Fetch() != nil {
+		lease.FetchFrom = as.config.FetchFrom()
+	}
 	if t.against != (step.ID{}) {
 		lease.Against = t.spec.Against[:]
 	}

@@ -165,7 +165,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 
 func (a *attempt) mayGetBackup() bool {
 	t := a.task
-	return t != nil && t.spec != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1
+	return t != nil && t.spec != nil && !t.backedUp && !t.rerun && t.fetch == nil && len(t.attempts) == 1
 }
 
 func (wd *watchdog) isOverdue(a *attempt) bool {

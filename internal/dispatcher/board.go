@@ -24,6 +24,7 @@ type board struct {
 	orphans          []*task // adopted from an earlier leader, oldest first
 	toDecline        []*task // of loans, that are parked
 	borrowings       borrowings
+	servers          map[server]*serverLine // see fetches.go
 	takeover         takeover
 	counts           counts
 }
@@ -153,6 +154,10 @@ func (bd *board) refusal(b *build, want step.Want) *step.Failure {
 		return step.Fail(step.LimitExceeded,
 			"the build's steps name more than %d platforms that no builder has", MaxUnknownPlatforms)
 	}
+	// No prefix can be allowed before protocol 10, so this also keeps fetches from the builders of 0.9.
+	if fetch := want.Command.Fetch(); fetch != nil && len(bd.config.FetchFrom()) == 0 {
+		return fetch.Failure(slices.Repeat([]string{step.NotAllowed}, len(fetch.URLs)))
+	}
 	return want.Command.CheckHandling()
 }
 
@@ -166,7 +171,7 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 	if t.spec == nil {
 		platform, _ := want.Command.Placement()
 		t.spec, t.pool = want.Task, bd.Fleet.Pool(platform, want.Image)
-		t.roams, t.need = step.OwnImage(want.Inputs) != nil, needOf(want.Command)
+		t.roams, t.need, t.fetch = step.Roams(want.Command, want.Inputs), needOf(want.Command), fetchingOf(want.Command)
 		t.pool.Work.tasks++
 		bd.takeover.handOver(t, bd.resumes(b) || t.isUnderWay())
 	}
@@ -180,6 +185,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 		t.least, t.most = asked.Memory, asked.Memory
 	}
 	bd.require(t, min(t.least, asked.Memory), max(t.most, asked.Memory))
+	bd.noteFetch(t, b, want)
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
@@ -268,7 +274,9 @@ func count(condition bool) int {
 }
 
 func (bd *board) enqueue(t *task) {
-	if !bd.settle(t) {
+	if bd.holdsBack(t) {
+		return
+	} else if !bd.settle(t) {
 		bd.park(t)
 		return
 	}
@@ -334,6 +342,7 @@ func (bd *board) answer(b *build, answer *step.Answer) {
 func (bd *board) end(t *task) {
 	t.tellGuesses(nil)
 	bd.setState(t, ended)
+	bd.leaveServer(t)
 	bd.tasks.remove(t.taskKey)
 	bd.forgetSpecs(t)
 	for _, a := range slices.Clone(t.attempts) {
@@ -344,5 +353,5 @@ func (bd *board) end(t *task) {
 			bd.forgetCounts(t.id)
 		}
 	}
-	t.spec, t.inputs, t.waiters = nil, nil, nil
+	t.spec, t.inputs, t.waiters, t.fetch = nil, nil, nil, nil
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Recorded func(ids []step.ID, absentAt uint64) ([]*step.Entry, error)
 	// KeepsFailure reports whether the ledger is to keep, for a build, the failure of a first run or of a rerun.
 	KeepsFailure func(build string, rerun bool) bool
+	// FetchFrom returns the prefixes below which fetches may ask now.
+	FetchFrom func() []string
 }
 
 // Effects is what the dispatcher asks of its surroundings.
@@ -86,7 +88,7 @@ func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
 		term:   term{config: config, serial: config.Epoch.FirstSerial(), peers: newPeers(config)},
-		bySpec: map[*step.Task]*task{}, counts: inheritCounts(config),
+		bySpec: map[*step.Task]*task{}, servers: map[server]*serverLine{}, counts: inheritCounts(config),
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
 	bd.takeover.earlier, bd.takeover.failures = maps.Clone(bd.counts.of), map[taskKey]lateFailure{}

@@ -164,7 +164,8 @@ func (sp *speculator) startGuessed(p *pool) {
 		gs.started++
 		t := &task{
 			taskKey: taskKey{id: want.ID}, spec: want.Task, pool: p, need: needOf(want.Command), created: sp.now,
-			remaining: want.Remaining, roams: step.OwnImage(want.Inputs) != nil, speculative: true,
+			remaining: want.Remaining, roams: step.Roams(want.Command, want.Inputs),
+			fetch: fetchingOf(want.Command), speculative: true,
 		}
 		options := sp.options(t)
 		options.Ahead = math.MaxInt // so it waits for no builder

@@ -16,7 +16,9 @@ type inLine struct {
 	first   int // none of the build's tasks before this one is waiting
 }
 
-func (s taskState) waiting() bool { return s == queued || s == parked || s == reserved || s == asking }
+func (s taskState) waiting() bool {
+	return s == queued || s == parked || s == reserved || s == asking || s == held
+}
 
 // countWaiting is told of a task's next state.
 func (bd *board) countWaiting(t *task, next taskState) {

@@ -47,6 +47,8 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case t == nil:
 	case report.GetLease().GetGuessed(): // see speculator
 		d.retryIfIdle(t)
+	case len(report.GetFailedFetch()) > 0:
+		d.failFetch(t, a, report.GetFailedFetch(), failure)
 	case d.sparesOthers(t, report.GetOverShare(), failure), d.seekDisk(t, a, report), d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):

@@ -35,6 +35,7 @@ const (
 	parked                    // waits for a builder that could run it at all
 	reserved                  // waits for one builder to free enough slots
 	asking                    // waits for room on a builder of another cell
+	held                      // waits for fewer fetches to ask its server
 	running                   // has an attempt that is not aborted
 	ended
 )
@@ -47,6 +48,7 @@ type task struct {
 	attended  int           // those of them that are above batch
 	waiters   []waiter      // dropped builds stay in the list
 	remaining time.Duration // the longest that a build has given
+	fetch     *fetching     // nil for a step of another kind
 	pool      *pool
 	attempts  []*attempt
 

@@ -160,6 +160,9 @@ func (in *inspector) Obstacles(buildID string) (waits []*wire.Wait) {
 			}
 		}
 	}
+	if wait := in.whyHeld(b); wait != nil {
+		waits = append(waits, wait)
+	}
 	if wait := in.whyAsking(b); wait != nil {
 		waits = append(waits, wait)
 	}

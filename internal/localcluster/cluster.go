@@ -32,6 +32,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/mirror"
 )
 
 // stopPatience is the time between SIGTERM and SIGKILL.
@@ -56,6 +57,9 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
+	}
+	if _, err := mirror.ParsePrefixes(options.FetchFrom); err != nil {
+		return nil, usageErrorf("--fetch-from: %w", err)
 	}
 	dir, err := filepath.Abs(options.Dir)
 	if err != nil {
@@ -134,6 +138,11 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 	}
 	if options.Cells != nil {
 		if err := c.setCells(ctx, *options.Cells); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	if options.FetchFrom != nil {
+		if err := c.setFetchFrom(ctx, options.FetchFrom); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}

@@ -52,6 +52,8 @@ type Options struct {
 	AuditShare *float64
 	// Cells fixes their number, or with 0 lets it follow the farm's size. Nil keeps what the cluster has.
 	Cells *int
+	// FetchFrom has the prefixes below which fetch steps may download. Nil keeps those that the cluster has.
+	FetchFrom []string
 	// Bucket holds the cache, if set. A field that is empty keeps its last value.
 	Bucket cluster.Bucket
 	// Restore is a backup from which to found the cluster, which must be new.

@@ -149,6 +149,8 @@ func CheckCommand(c *step.Command) error {
 	}
 	if c.Action != nil {
 		return errNotCanonical
+	} else if c.Fetch != nil {
+		return checkFetch(c)
 	}
 	if !c.Seals && (len(c.Run) == 0 || c.Run[0] == "") {
 		return fmt.Errorf("bad command: %w", errProgramAbsent)

@@ -104,6 +104,8 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 		return t.changeScheduler(ctx, members, request)
 	case action == wire.ChangeRequest_ACTION_SET_ZONES:
 		response.WaitingFor, err = t.setZones(ctx, members, request.GetZones())
+	case action == wire.ChangeRequest_ACTION_SET_FETCH_FROM:
+		err = t.setFetchFrom(ctx, request.GetPrefixes())
 	case action == wire.ChangeRequest_ACTION_SET_CELLS:
 		response.WaitingFor, err = t.setCells(ctx, request.GetCells())
 	case action <= wire.ChangeRequest_ACTION_UNSPECIFIED || action > wire.ChangeRequest_ACTION_ADD_CACHE:

@@ -15,7 +15,7 @@ import (
 // Status implements wire.SchedulerServer. Builders talk only to the leader, so
 // any other scheduler shows them as down.
 func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.ClusterStatus, error) {
-	cluster := &wire.ClusterStatus{}
+	cluster := &wire.ClusterStatus{FetchFrom: s.ledger.State().FetchFrom()}
 	for _, peer := range s.ledger.Peers() {
 		cluster.Nodes = append(cluster.Nodes, &wire.NodeStatus{Name: peer.Name, Role: string(trust.RoleScheduler), Up: peer.Up, Synced: peer.Synced, State: string(peer.State), Problem: peer.Problem})
 		if peer.SlowSync > 0 {

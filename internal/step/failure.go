@@ -16,6 +16,7 @@ const (
 	StepFailed       FailureName = "step_failed"
 	MissingOutput    FailureName = "missing_output"
 	Timeout          FailureName = "timeout"
+	FetchFailed      FailureName = "fetch_failed"
 	InvalidRecipe    FailureName = "invalid_recipe"
 	NotARecipe       FailureName = "not_a_recipe"
 	NoSuchOutput     FailureName = "no_such_output"

@@ -15,6 +15,9 @@ type ID = content.Digest
 
 // Identify returns the identity of running command on an input tree and a system image.
 func Identify(command EncodedCommand, tree, image content.Digest) ID {
+	if fetch := command.Fetch(); fetch != nil {
+		return fetch.identify(image)
+	}
 	var scratch [512]byte
 	text := append(scratch[:0], identityDomain...)
 	text = append(append(text, tree[:]...), image[:]...)
@@ -51,6 +54,8 @@ type Task struct {
 	Sample []content.Mount
 	// Usual is how long the same step has run in earlier commits, or 0. The lease sets it.
 	Usual time.Duration
+	// FetchFrom has the prefixes below which a fetch may ask. The lease sets it.
+	FetchFrom []string
 
 	label atomic.Pointer[Label]
 }

@@ -18,6 +18,11 @@ func OwnImage(inputs []content.Mount) *content.Node {
 	return nil
 }
 
+// Roams reports whether a step never sees its builder's system, so that any builder with its stamp can run it.
+func Roams(command EncodedCommand, inputs []content.Mount) bool {
+	return OwnImage(inputs) != nil || command.Fetch() != nil
+}
+
 // System returns what stands for the system in a step's identity, on builders that have an image.
 // A step's own image takes the place of their files, but not of their behaviour.
 func System(image content.Digest, inputs []content.Mount) content.Digest {

@@ -31,7 +31,7 @@ func fieldsOf(kind reflect.Type) (names []string) {
 func TestEachFieldOfACommandIsKnownToTheLastReleasesBuilders(t *testing.T) {
 	const known = "[Platform CPUs Timeout Run Env Name Value Outputs Name Path Recipe Workspace Mounts Name Path " +
 		"Dir Portable Root Directories Discard Wrapper Run IfPresent IfTwins Traits Unreproducible " +
-		"Reports Name Path Seals Action Key Dir Paths Unrecorded Asker Enclosed Handling]"
+		"Reports Name Path Seals Action Key Dir Paths Unrecorded Asker Enclosed Fetch Integrity Hash Sum URLs Handling]"
 	if got := fmt.Sprint(fieldsOf(reflect.TypeFor[step.Command]())); got != known {
 		t.Errorf("the last release's builders refuse a new field. Keep it from their leases, and then list it:\n%s", got)
 	}

@@ -13,6 +13,7 @@ type Traits struct {
 	Reports        []Report // sorted by name
 	Seals          bool     // it is a sealer: see SealingDir
 	Action         *Action  // nil for the step of a recipe
+	Fetch          *Fetch   // nil for a step that downloads nothing
 }
 
 // A Report is something that is kept of a run, if it is there, whether the run succeeds or fails.
@@ -24,15 +25,20 @@ type Report struct {
 // traitsMark is a number in a longer form than it needs, so no platform's length begins with it.
 const traitsMark = "\x81\x00"
 
+// fetchFollows takes the place of the flag Seals.
+const fetchFollows = 2
+
 func (t *Traits) appendTraits(out []byte) []byte {
-	if !t.Unreproducible && len(t.Reports) == 0 && !t.Seals && t.Action == nil {
+	if !t.Unreproducible && len(t.Reports) == 0 && !t.Seals && t.Action == nil && t.Fetch == nil {
 		return out
 	}
 	fields := binary.AppendUvarint(appendFlag(nil, t.Unreproducible), uint64(len(t.Reports)))
 	for _, report := range t.Reports {
 		fields = appendText(appendText(fields, report.Name), report.Path)
 	}
-	if t.Action != nil {
+	if t.Fetch != nil {
+		fields = t.Fetch.append(append(fields, fetchFollows))
+	} else if t.Action != nil {
 		fields = t.Action.append(appendFlag(fields, t.Seals))
 	} else if t.Seals {
 		fields = appendFlag(fields, true)
@@ -57,7 +63,11 @@ func (e EncodedCommand) traits() Traits {
 	for range min(r.count(), MaxReports) {
 		t.Reports = append(t.Reports, Report{r.text(), r.text()})
 	}
-	t.Seals, t.Action = r.number() == 1, r.action()
+	if flag := r.number(); flag == fetchFollows {
+		t.Fetch = r.fetch()
+	} else {
+		t.Seals, t.Action = flag == 1, r.action()
+	}
 	return t
 }
 

@@ -34,6 +34,7 @@ const (
 	ChangeRequest_ACTION_REMOVE_SCHEDULER ChangeRequest_Action = 32
 	ChangeRequest_ACTION_SET_ZONES        ChangeRequest_Action = 120
 	ChangeRequest_ACTION_SET_CELLS        ChangeRequest_Action = 230
+	ChangeRequest_ACTION_SET_FETCH_FROM   ChangeRequest_Action = 260
 )
 
 // Enum value maps for ChangeRequest_Action.
@@ -49,6 +50,7 @@ var (
 		32:  "ACTION_REMOVE_SCHEDULER",
 		120: "ACTION_SET_ZONES",
 		230: "ACTION_SET_CELLS",
+		260: "ACTION_SET_FETCH_FROM",
 	}
 	ChangeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":      0,
@@ -61,6 +63,7 @@ var (
 		"ACTION_REMOVE_SCHEDULER": 32,
 		"ACTION_SET_ZONES":        120,
 		"ACTION_SET_CELLS":        230,
+		"ACTION_SET_FETCH_FROM":   260,
 	}
 )
 
@@ -139,6 +142,7 @@ type ChangeRequest struct {
 	Zone          string            `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`                                                                             // of a new cache node or scheduler
 	Zones         map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // to be set, by member
 	Cells         uint32            `protobuf:"varint,230,opt,name=cells,proto3" json:"cells,omitempty"`                                                                          // how many there are to be, or 0 for as many as suit the farm
+	Prefixes      []string          `protobuf:"bytes,260,rep,name=prefixes,proto3" json:"prefixes,omitempty"`                                                                     // below which fetches are to be allowed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +233,13 @@ func (x *ChangeRequest) GetCells() uint32 {
 	return 0
 }
 
+func (x *ChangeRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WaitingFor    string                 `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty: the change is complete and durable
@@ -286,7 +297,7 @@ var File_change_proto protoreflect.FileDescriptor
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\tquarry.v1\x1a\rmembers.proto\"\x10\n" +
-	"\x0eMembersRequest\"\xb2\x04\n" +
+	"\x0eMembersRequest\"\xeb\x04\n" +
 	"\rChangeRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.quarry.v1.ChangeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -295,11 +306,12 @@ const file_change_proto_rawDesc = "" +
 	"\ano_vote\x18\x05 \x01(\bR\x06noVote\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x129\n" +
 	"\x05zones\x18y \x03(\v2#.quarry.v1.ChangeRequest.ZonesEntryR\x05zones\x12\x15\n" +
-	"\x05cells\x18\xe6\x01 \x01(\rR\x05cells\x1a8\n" +
+	"\x05cells\x18\xe6\x01 \x01(\rR\x05cells\x12\x1b\n" +
+	"\bprefixes\x18\x84\x02 \x03(\tR\bprefixes\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x12\n" +
@@ -310,7 +322,8 @@ const file_change_proto_rawDesc = "" +
 	"\x11ACTION_AWAIT_VOTE\x10\x1f\x12\x1b\n" +
 	"\x17ACTION_REMOVE_SCHEDULER\x10 \x12\x14\n" +
 	"\x10ACTION_SET_ZONES\x10x\x12\x15\n" +
-	"\x10ACTION_SET_CELLS\x10\xe6\x01\"E\n" +
+	"\x10ACTION_SET_CELLS\x10\xe6\x01\x12\x1a\n" +
+	"\x15ACTION_SET_FETCH_FROM\x10\x84\x02\"E\n" +
 	"\x0eChangeResponse\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x12\n" +

@@ -55,6 +55,7 @@ type Fact struct {
 	//	*Fact_StepStopped
 	//	*Fact_FailuresTold
 	//	*Fact_RecordsMoved
+	//	*Fact_FetchAllowed
 	//	*Fact_FarmDivided
 	//	*Fact_BuilderMoved
 	//	*Fact_CellPosted
@@ -339,6 +340,15 @@ func (x *Fact) GetRecordsMoved() *RecordsMoved {
 	return nil
 }
 
+func (x *Fact) GetFetchAllowed() *FetchAllowed {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_FetchAllowed); ok {
+			return x.FetchAllowed
+		}
+	}
+	return nil
+}
+
 func (x *Fact) GetFarmDivided() *FarmDivided {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_FarmDivided); ok {
@@ -475,6 +485,10 @@ type Fact_RecordsMoved struct {
 	RecordsMoved *RecordsMoved `protobuf:"bytes,210,opt,name=records_moved,json=recordsMoved,proto3,oneof"`
 }
 
+type Fact_FetchAllowed struct {
+	FetchAllowed *FetchAllowed `protobuf:"bytes,260,opt,name=fetch_allowed,json=fetchAllowed,proto3,oneof"`
+}
+
 type Fact_FarmDivided struct {
 	FarmDivided *FarmDivided `protobuf:"bytes,230,opt,name=farm_divided,json=farmDivided,proto3,oneof"`
 }
@@ -537,11 +551,58 @@ func (*Fact_FailuresTold) isFact_Kind() {}
 
 func (*Fact_RecordsMoved) isFact_Kind() {}
 
+func (*Fact_FetchAllowed) isFact_Kind() {}
+
 func (*Fact_FarmDivided) isFact_Kind() {}
 
 func (*Fact_BuilderMoved) isFact_Kind() {}
 
 func (*Fact_CellPosted) isFact_Kind() {}
+
+// Replaces the prefixes of the URLs that fetch steps may ask for.
+type FetchAllowed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchAllowed) Reset() {
+	*x = FetchAllowed{}
+	mi := &file_fact_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchAllowed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchAllowed) ProtoMessage() {}
+
+func (x *FetchAllowed) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchAllowed.ProtoReflect.Descriptor instead.
+func (*FetchAllowed) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FetchAllowed) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -555,7 +616,7 @@ type FactPart struct {
 
 func (x *FactPart) Reset() {
 	*x = FactPart{}
-	mi := &file_fact_proto_msgTypes[1]
+	mi := &file_fact_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +628,7 @@ func (x *FactPart) String() string {
 func (*FactPart) ProtoMessage() {}
 
 func (x *FactPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[1]
+	mi := &file_fact_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +641,7 @@ func (x *FactPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactPart.ProtoReflect.Descriptor instead.
 func (*FactPart) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{1}
+	return file_fact_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FactPart) GetOffset() uint64 {
@@ -622,7 +683,7 @@ type BuildAccepted struct {
 
 func (x *BuildAccepted) Reset() {
 	*x = BuildAccepted{}
-	mi := &file_fact_proto_msgTypes[2]
+	mi := &file_fact_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +695,7 @@ func (x *BuildAccepted) String() string {
 func (*BuildAccepted) ProtoMessage() {}
 
 func (x *BuildAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[2]
+	mi := &file_fact_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +708,7 @@ func (x *BuildAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildAccepted.ProtoReflect.Descriptor instead.
 func (*BuildAccepted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{2}
+	return file_fact_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildAccepted) GetId() string {
@@ -726,7 +787,7 @@ type FailuresTold struct {
 
 func (x *FailuresTold) Reset() {
 	*x = FailuresTold{}
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +799,7 @@ func (x *FailuresTold) String() string {
 func (*FailuresTold) ProtoMessage() {}
 
 func (x *FailuresTold) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +812,7 @@ func (x *FailuresTold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailuresTold.ProtoReflect.Descriptor instead.
 func (*FailuresTold) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{3}
+	return file_fact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FailuresTold) GetBuild() string {
@@ -786,7 +847,7 @@ type BuildFinished struct {
 
 func (x *BuildFinished) Reset() {
 	*x = BuildFinished{}
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +859,7 @@ func (x *BuildFinished) String() string {
 func (*BuildFinished) ProtoMessage() {}
 
 func (x *BuildFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +872,7 @@ func (x *BuildFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFinished.ProtoReflect.Descriptor instead.
 func (*BuildFinished) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{4}
+	return file_fact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildFinished) GetId() string {
@@ -852,7 +913,7 @@ type BuildRestarted struct {
 
 func (x *BuildRestarted) Reset() {
 	*x = BuildRestarted{}
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +925,7 @@ func (x *BuildRestarted) String() string {
 func (*BuildRestarted) ProtoMessage() {}
 
 func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +938,7 @@ func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRestarted.ProtoReflect.Descriptor instead.
 func (*BuildRestarted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{5}
+	return file_fact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildRestarted) GetId() string {
@@ -934,7 +995,7 @@ type EntriesLapsed struct {
 
 func (x *EntriesLapsed) Reset() {
 	*x = EntriesLapsed{}
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1007,7 @@ func (x *EntriesLapsed) String() string {
 func (*EntriesLapsed) ProtoMessage() {}
 
 func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1020,7 @@ func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntriesLapsed.ProtoReflect.Descriptor instead.
 func (*EntriesLapsed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{6}
+	return file_fact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntriesLapsed) GetBuild() string {
@@ -987,7 +1048,7 @@ type BuildTimed struct {
 
 func (x *BuildTimed) Reset() {
 	*x = BuildTimed{}
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1060,7 @@ func (x *BuildTimed) String() string {
 func (*BuildTimed) ProtoMessage() {}
 
 func (x *BuildTimed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1073,7 @@ func (x *BuildTimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimed.ProtoReflect.Descriptor instead.
 func (*BuildTimed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{7}
+	return file_fact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildTimed) GetId() string {
@@ -1040,7 +1101,7 @@ type BuildListed struct {
 
 func (x *BuildListed) Reset() {
 	*x = BuildListed{}
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1113,7 @@ func (x *BuildListed) String() string {
 func (*BuildListed) ProtoMessage() {}
 
 func (x *BuildListed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1126,7 @@ func (x *BuildListed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildListed.ProtoReflect.Descriptor instead.
 func (*BuildListed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{8}
+	return file_fact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildListed) GetId() string {
@@ -1102,7 +1163,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1175,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1188,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{9}
+	return file_fact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -1209,7 +1270,7 @@ type StepStopped struct {
 
 func (x *StepStopped) Reset() {
 	*x = StepStopped{}
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1282,7 @@ func (x *StepStopped) String() string {
 func (*StepStopped) ProtoMessage() {}
 
 func (x *StepStopped) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1295,7 @@ func (x *StepStopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStopped.ProtoReflect.Descriptor instead.
 func (*StepStopped) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{10}
+	return file_fact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepStopped) GetId() []byte {
@@ -1303,7 +1364,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1376,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1389,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{11}
+	return file_fact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -1419,7 +1480,7 @@ type FarmDivided struct {
 
 func (x *FarmDivided) Reset() {
 	*x = FarmDivided{}
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1492,7 @@ func (x *FarmDivided) String() string {
 func (*FarmDivided) ProtoMessage() {}
 
 func (x *FarmDivided) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1505,7 @@ func (x *FarmDivided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarmDivided.ProtoReflect.Descriptor instead.
 func (*FarmDivided) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{12}
+	return file_fact_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FarmDivided) GetTable() *CellTable {
@@ -1471,7 +1532,7 @@ type BuilderMove struct {
 
 func (x *BuilderMove) Reset() {
 	*x = BuilderMove{}
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1544,7 @@ func (x *BuilderMove) String() string {
 func (*BuilderMove) ProtoMessage() {}
 
 func (x *BuilderMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1557,7 @@ func (x *BuilderMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderMove.ProtoReflect.Descriptor instead.
 func (*BuilderMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{13}
+	return file_fact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuilderMove) GetName() string {
@@ -1527,7 +1588,7 @@ type CellPost struct {
 
 func (x *CellPost) Reset() {
 	*x = CellPost{}
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1600,7 @@ func (x *CellPost) String() string {
 func (*CellPost) ProtoMessage() {}
 
 func (x *CellPost) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1613,7 @@ func (x *CellPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPost.ProtoReflect.Descriptor instead.
 func (*CellPost) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{14}
+	return file_fact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellPost) GetCell() uint32 {
@@ -1596,7 +1657,7 @@ type CellTable struct {
 
 func (x *CellTable) Reset() {
 	*x = CellTable{}
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1669,7 @@ func (x *CellTable) String() string {
 func (*CellTable) ProtoMessage() {}
 
 func (x *CellTable) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1682,7 @@ func (x *CellTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellTable.ProtoReflect.Descriptor instead.
 func (*CellTable) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{15}
+	return file_fact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CellTable) GetCells() uint32 {
@@ -1664,7 +1725,7 @@ type PlatformCells struct {
 
 func (x *PlatformCells) Reset() {
 	*x = PlatformCells{}
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1737,7 @@ func (x *PlatformCells) String() string {
 func (*PlatformCells) ProtoMessage() {}
 
 func (x *PlatformCells) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1750,7 @@ func (x *PlatformCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformCells.ProtoReflect.Descriptor instead.
 func (*PlatformCells) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{16}
+	return file_fact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlatformCells) GetName() string {
@@ -1724,7 +1785,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1797,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1810,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{17}
+	return file_fact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1776,7 +1837,7 @@ type RecordsMoved struct {
 
 func (x *RecordsMoved) Reset() {
 	*x = RecordsMoved{}
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1849,7 @@ func (x *RecordsMoved) String() string {
 func (*RecordsMoved) ProtoMessage() {}
 
 func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1862,7 @@ func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsMoved.ProtoReflect.Descriptor instead.
 func (*RecordsMoved) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{18}
+	return file_fact_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordsMoved) GetMoves() []*RecordMove {
@@ -1826,7 +1887,7 @@ type RecordMove struct {
 
 func (x *RecordMove) Reset() {
 	*x = RecordMove{}
-	mi := &file_fact_proto_msgTypes[19]
+	mi := &file_fact_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1899,7 @@ func (x *RecordMove) String() string {
 func (*RecordMove) ProtoMessage() {}
 
 func (x *RecordMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[19]
+	mi := &file_fact_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1912,7 @@ func (x *RecordMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
 func (*RecordMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{19}
+	return file_fact_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordMove) GetFamily() []byte {
@@ -1902,7 +1963,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\x81\x0e\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xc8\x0e\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -1936,7 +1997,9 @@ const file_fact_proto_rawDesc = "" +
 	"\fstep_stopped\x18\x8c\x01 \x01(\v2\x16.quarry.v1.StepStoppedH\x00R\vstepStopped\x12E\n" +
 	"\rfailures_told\x18\xc8\x01 \x01(\v2\x17.quarry.v1.FailuresToldB\x04\x80\xb5\x18\tH\x00R\ffailuresTold\x12E\n" +
 	"\rrecords_moved\x18\xd2\x01 \x01(\v2\x17.quarry.v1.RecordsMovedB\x04\x80\xb5\x18\n" +
-	"H\x00R\frecordsMoved\x12B\n" +
+	"H\x00R\frecordsMoved\x12E\n" +
+	"\rfetch_allowed\x18\x84\x02 \x01(\v2\x17.quarry.v1.FetchAllowedB\x04\x80\xb5\x18\n" +
+	"H\x00R\ffetchAllowed\x12B\n" +
 	"\ffarm_divided\x18\xe6\x01 \x01(\v2\x16.quarry.v1.FarmDividedB\x04\x80\xb5\x18\n" +
 	"H\x00R\vfarmDivided\x12D\n" +
 	"\rbuilder_moved\x18\xe7\x01 \x01(\v2\x16.quarry.v1.BuilderMoveB\x04\x80\xb5\x18\n" +
@@ -1944,7 +2007,9 @@ const file_fact_proto_rawDesc = "" +
 	"\vcell_posted\x18\xe8\x01 \x01(\v2\x13.quarry.v1.CellPostB\x04\x80\xb5\x18\n" +
 	"H\x00R\n" +
 	"cellPostedB\x06\n" +
-	"\x04kind\"J\n" +
+	"\x04kind\"*\n" +
+	"\fFetchAllowed\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
@@ -2076,93 +2141,95 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
-	(*FactPart)(nil),        // 1: quarry.v1.FactPart
-	(*BuildAccepted)(nil),   // 2: quarry.v1.BuildAccepted
-	(*FailuresTold)(nil),    // 3: quarry.v1.FailuresTold
-	(*BuildFinished)(nil),   // 4: quarry.v1.BuildFinished
-	(*BuildRestarted)(nil),  // 5: quarry.v1.BuildRestarted
-	(*EntriesLapsed)(nil),   // 6: quarry.v1.EntriesLapsed
-	(*BuildTimed)(nil),      // 7: quarry.v1.BuildTimed
-	(*BuildListed)(nil),     // 8: quarry.v1.BuildListed
-	(*StepSucceeded)(nil),   // 9: quarry.v1.StepSucceeded
-	(*StepStopped)(nil),     // 10: quarry.v1.StepStopped
-	(*BuilderSeen)(nil),     // 11: quarry.v1.BuilderSeen
-	(*FarmDivided)(nil),     // 12: quarry.v1.FarmDivided
-	(*BuilderMove)(nil),     // 13: quarry.v1.BuilderMove
-	(*CellPost)(nil),        // 14: quarry.v1.CellPost
-	(*CellTable)(nil),       // 15: quarry.v1.CellTable
-	(*PlatformCells)(nil),   // 16: quarry.v1.PlatformCells
-	(*WarmLineage)(nil),     // 17: quarry.v1.WarmLineage
-	(*RecordsMoved)(nil),    // 18: quarry.v1.RecordsMoved
-	(*RecordMove)(nil),      // 19: quarry.v1.RecordMove
-	(*Receipt)(nil),         // 20: quarry.v1.Receipt
-	(*PlatformImage)(nil),   // 21: quarry.v1.PlatformImage
-	(*QuarantineRule)(nil),  // 22: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 23: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 24: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 25: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 26: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 27: quarry.v1.MemberList
-	(*Pin)(nil),             // 28: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 29: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 30: quarry.v1.Failure
-	(*BuildResult)(nil),     // 31: quarry.v1.BuildResult
-	(*Ref)(nil),             // 32: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 33: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 34: quarry.v1.Origin
+	(*FetchAllowed)(nil),    // 1: quarry.v1.FetchAllowed
+	(*FactPart)(nil),        // 2: quarry.v1.FactPart
+	(*BuildAccepted)(nil),   // 3: quarry.v1.BuildAccepted
+	(*FailuresTold)(nil),    // 4: quarry.v1.FailuresTold
+	(*BuildFinished)(nil),   // 5: quarry.v1.BuildFinished
+	(*BuildRestarted)(nil),  // 6: quarry.v1.BuildRestarted
+	(*EntriesLapsed)(nil),   // 7: quarry.v1.EntriesLapsed
+	(*BuildTimed)(nil),      // 8: quarry.v1.BuildTimed
+	(*BuildListed)(nil),     // 9: quarry.v1.BuildListed
+	(*StepSucceeded)(nil),   // 10: quarry.v1.StepSucceeded
+	(*StepStopped)(nil),     // 11: quarry.v1.StepStopped
+	(*BuilderSeen)(nil),     // 12: quarry.v1.BuilderSeen
+	(*FarmDivided)(nil),     // 13: quarry.v1.FarmDivided
+	(*BuilderMove)(nil),     // 14: quarry.v1.BuilderMove
+	(*CellPost)(nil),        // 15: quarry.v1.CellPost
+	(*CellTable)(nil),       // 16: quarry.v1.CellTable
+	(*PlatformCells)(nil),   // 17: quarry.v1.PlatformCells
+	(*WarmLineage)(nil),     // 18: quarry.v1.WarmLineage
+	(*RecordsMoved)(nil),    // 19: quarry.v1.RecordsMoved
+	(*RecordMove)(nil),      // 20: quarry.v1.RecordMove
+	(*Receipt)(nil),         // 21: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 22: quarry.v1.PlatformImage
+	(*QuarantineRule)(nil),  // 23: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 24: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 25: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 26: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 27: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 28: quarry.v1.MemberList
+	(*Pin)(nil),             // 29: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 30: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 31: quarry.v1.Failure
+	(*BuildResult)(nil),     // 32: quarry.v1.BuildResult
+	(*Ref)(nil),             // 33: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 34: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 35: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	20, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
-	2,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
-	4,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	9,  // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	21, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	20, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	11, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	22, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	23, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	24, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	25, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	26, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	7,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	8,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	27, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	1,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
-	5,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	6,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	28, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	28, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	28, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
-	10, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
-	3,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	18, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
-	12, // 24: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
-	13, // 25: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
-	14, // 26: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
-	29, // 27: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	20, // 28: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	21, // 29: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	30, // 30: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	31, // 31: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	32, // 32: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	32, // 33: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	33, // 34: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	20, // 35: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	34, // 36: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	17, // 37: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	15, // 38: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
-	13, // 39: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
-	16, // 40: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	19, // 41: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	32, // 42: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	21, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	3,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
+	5,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
+	10, // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	22, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	21, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	12, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	23, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	24, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	25, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	26, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	27, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	8,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	9,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
+	28, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	2,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
+	6,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	7,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
+	29, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	29, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	29, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	11, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
+	4,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
+	19, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
+	1,  // 24: quarry.v1.Fact.fetch_allowed:type_name -> quarry.v1.FetchAllowed
+	13, // 25: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
+	14, // 26: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
+	15, // 27: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
+	30, // 28: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	21, // 29: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	22, // 30: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	31, // 31: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	32, // 32: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	33, // 33: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	33, // 34: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	34, // 35: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	21, // 36: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	35, // 37: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	18, // 38: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	16, // 39: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	14, // 40: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	17, // 41: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	20, // 42: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	33, // 43: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -2203,6 +2270,7 @@ func file_fact_proto_init() {
 		(*Fact_StepStopped)(nil),
 		(*Fact_FailuresTold)(nil),
 		(*Fact_RecordsMoved)(nil),
+		(*Fact_FetchAllowed)(nil),
 		(*Fact_FarmDivided)(nil),
 		(*Fact_BuilderMoved)(nil),
 		(*Fact_CellPosted)(nil),
@@ -2213,7 +2281,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1228,9 +1228,10 @@ type ClusterStatus struct {
 	Term    uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`      // that it leads
 	Follows string                 `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"` // the leader that it knows of otherwise
 	// What could be lost now, with no loss of data or service, and why no more.
-	BearsZone     bool   `protobuf:"varint,120,opt,name=bears_zone,json=bearsZone,proto3" json:"bears_zone,omitempty"`
-	Bears         string `protobuf:"bytes,121,opt,name=bears,proto3" json:"bears,omitempty"`
-	Protocol      int32  `protobuf:"varint,180,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	BearsZone     bool     `protobuf:"varint,120,opt,name=bears_zone,json=bearsZone,proto3" json:"bears_zone,omitempty"`
+	Bears         string   `protobuf:"bytes,121,opt,name=bears,proto3" json:"bears,omitempty"`
+	Protocol      int32    `protobuf:"varint,180,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	FetchFrom     []string `protobuf:"bytes,260,rep,name=fetch_from,json=fetchFrom,proto3" json:"fetch_from,omitempty"` // the prefixes below which fetches may ask
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1313,13 @@ func (x *ClusterStatus) GetProtocol() int32 {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetFetchFrom() []string {
+	if x != nil {
+		return x.FetchFrom
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1588,7 +1596,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.quarry.v1.TraceEntryR\aentries\"(\n" +
 	"\x10ConflictsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\x0f\n" +
-	"\rStatusRequest\"\xd4\x01\n" +
+	"\rStatusRequest\"\xf4\x01\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\x12\x12\n" +
@@ -1597,7 +1605,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"bears_zone\x18x \x01(\bR\tbearsZone\x12\x14\n" +
 	"\x05bears\x18y \x01(\tR\x05bears\x12\x1b\n" +
-	"\bprotocol\x18\xb4\x01 \x01(\x05R\bprotocol\"\xaf\x03\n" +
+	"\bprotocol\x18\xb4\x01 \x01(\x05R\bprotocol\x12\x1e\n" +
+	"\n" +
+	"fetch_from\x18\x84\x02 \x03(\tR\tfetchFrom\"\xaf\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -956,8 +956,10 @@ type Lease struct {
 	// Its build has enough other steps ready to keep the pool busy, so its result may wait a moment for others.
 	Unhurried bool `protobuf:"varint,160,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	// As in WriteRequest, for the step's outputs.
-	User          []byte `protobuf:"bytes,161,opt,name=user,proto3" json:"user,omitempty"`
-	Backdate      uint32 `protobuf:"varint,162,opt,name=backdate,proto3" json:"backdate,omitempty"`
+	User     []byte `protobuf:"bytes,161,opt,name=user,proto3" json:"user,omitempty"`
+	Backdate uint32 `protobuf:"varint,162,opt,name=backdate,proto3" json:"backdate,omitempty"`
+	// Of a fetch: the prefixes below which it may ask.
+	FetchFrom     []string `protobuf:"bytes,260,rep,name=fetch_from,json=fetchFrom,proto3" json:"fetch_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1176,13 @@ func (x *Lease) GetBackdate() uint32 {
 	return 0
 }
 
+func (x *Lease) GetFetchFrom() []string {
+	if x != nil {
+		return x.FetchFrom
+	}
+	return nil
+}
+
 // Every lease ends with one report, which frees any slots that it still holds.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1195,7 +1204,9 @@ type Report struct {
 	// Not 0: the inputs are larger than the builder's whole disk, which has so many bytes.
 	SmallDisk int64 `protobuf:"varint,142,opt,name=small_disk,json=smallDisk,proto3" json:"small_disk,omitempty"`
 	// Not empty: the failure is that the cache keeps its room for others than this user, whom the lease named.
-	OverShare     []byte `protobuf:"bytes,143,opt,name=over_share,json=overShare,proto3" json:"over_share,omitempty"`
+	OverShare []byte `protobuf:"bytes,143,opt,name=over_share,json=overShare,proto3" json:"over_share,omitempty"`
+	// Not empty: a fetch has failed, and this is the digest of its command, which has the URLs.
+	FailedFetch   []byte `protobuf:"bytes,260,opt,name=failed_fetch,json=failedFetch,proto3" json:"failed_fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1327,13 @@ func (x *Report) GetSmallDisk() int64 {
 func (x *Report) GetOverShare() []byte {
 	if x != nil {
 		return x.OverShare
+	}
+	return nil
+}
+
+func (x *Report) GetFailedFetch() []byte {
+	if x != nil {
+		return x.FailedFetch
 	}
 	return nil
 }
@@ -1762,7 +1780,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xf5\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x95\x06\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1795,7 +1813,9 @@ const file_work_proto_rawDesc = "" +
 	"\aguessed\x18\x8f\x01 \x01(\bR\aguessed\x12\x1d\n" +
 	"\tunhurried\x18\xa0\x01 \x01(\bR\tunhurried\x12\x13\n" +
 	"\x04user\x18\xa1\x01 \x01(\fR\x04user\x12\x1b\n" +
-	"\bbackdate\x18\xa2\x01 \x01(\rR\bbackdateJ\x04\b\\\x10]\"\xa9\x03\n" +
+	"\bbackdate\x18\xa2\x01 \x01(\rR\bbackdate\x12\x1e\n" +
+	"\n" +
+	"fetch_from\x18\x84\x02 \x03(\tR\tfetchFromJ\x04\b\\\x10]\"\xcd\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1810,7 +1830,8 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"small_disk\x18\x8e\x01 \x01(\x03R\tsmallDisk\x12\x1e\n" +
 	"\n" +
-	"over_share\x18\x8f\x01 \x01(\fR\toverShareB\t\n" +
+	"over_share\x18\x8f\x01 \x01(\fR\toverShare\x12\"\n" +
+	"\ffailed_fetch\x18\x84\x02 \x01(\fR\vfailedFetchB\t\n" +
 	"\aoutcome\"\x95\x04\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +

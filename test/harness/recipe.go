@@ -37,8 +37,16 @@ type Step struct {
 	Reports      Names `json:"reports,omitempty"`
 	Reproducible *bool `json:"reproducible,omitempty"`
 
+	Fetch *Fetch `json:"fetch,omitempty"`
+
 	Layers    []string       `json:"layers,omitempty"`
 	Workspace *StepWorkspace `json:"workspace,omitempty"`
+}
+
+// A Fetch is the "fetch" of a step.
+type Fetch struct {
+	URLs      []string `json:"urls"`
+	Integrity string   `json:"integrity"`
 }
 
 // A StepWorkspace is the "workspace" of a step.

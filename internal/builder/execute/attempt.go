@@ -47,6 +47,7 @@ type Attempt struct {
 	sample    []*content.Blob
 	workspace *workspace // nil for an ordinary step
 	action    *action    // nil for the step of a recipe
+	fetchDir  string     // "" for a step of another kind
 	adopting  sync.WaitGroup
 	lapStart  time.Time
 	rerun     bool
@@ -123,6 +124,8 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	if command.Seals {
 		return a.seal(ctx, task, command)
+	} else if command.Fetch != nil {
+		return a.fetch(ctx, task, command, output)
 	}
 	if command.Action != nil {
 		a.action = e.newAction(command.Action)
@@ -437,6 +440,9 @@ func (a *Attempt) Release() {
 	a.action.release()
 	if a.stage != nil {
 		a.stage.Release()
+	}
+	if a.fetchDir != "" {
+		_ = sandbox.RemoveAll(a.fetchDir) // what stays goes with the Executor's directory
 	}
 	call(a.leaveLine)
 	call(a.resumeCollector)

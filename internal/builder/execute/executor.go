@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/download"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
@@ -52,6 +53,8 @@ type Config struct {
 	AnyImage bool
 	// Sending, if set, hears of the bytes of outputs as uploads read them.
 	Sending func(bytes int)
+	// Mirrors has the credentials for fetches.
+	Mirrors []download.Credential
 }
 
 // An Executor runs any number of steps at once. It needs the umask sandbox.Umask.
@@ -72,6 +75,7 @@ type Executor struct {
 	turns      *priority.Queue
 	meter      *shortage.Meter
 
+	downloads  *download.Client
 	generators line
 	rooms      *rooms
 
@@ -93,7 +97,8 @@ func Open(config Config) (*Executor, error) {
 	turns := (priority.Processors + 1) / 2 // staging is not niced, so it must leave processors to urgent steps
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(turns),
-		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)),
+		downloads: download.NewClient(config.Mirrors),
+		meter:     shortage.NewMeter(), generators: newLine(max(turns, 2)),
 		rooms:  newRooms(sandbox.CanSpareProcessor(), sandbox.CanServeInRealTime()),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(), directives: observe.NewDirectives(),
 	}
@@ -139,6 +144,7 @@ func (e *Executor) Close() (err error) {
 		err = e.sandbox.Close()
 	}
 	e.blobs.Close()
+	e.downloads.Close()
 	return err
 }
 

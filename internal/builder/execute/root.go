@@ -28,7 +28,7 @@ var covered = []string{"build", "dev", "proc", "tmp"}
 // chooseRoot refuses a task whose identity names another system or behaviour than this builder's. It leaves a tree of
 // the inputs to find.
 func (e *Executor) chooseRoot(task *step.Task, command *step.Command) (root, error) {
-	if step.OwnImage(task.Inputs) != nil || command.Workspace != nil && command.Workspace.Root != "" {
+	if step.Roams(task.Command, task.Inputs) || command.Workspace != nil && command.Workspace.Root != "" {
 		if !e.config.AnyImage && step.WithoutSystem(task.Image) != step.WithoutSystem(e.Image(content.Digest{})) {
 			return root{}, ErrImageChanged
 		}

@@ -172,13 +172,14 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 	}
 }
 
-// hasImageFor asks of a step with its own image only that the builder behaves as the lease says.
+// hasImageFor asks of a step that roams only that the builder behaves as the lease says.
 func (t *Table) hasImageFor(lease *wire.Lease) bool {
 	if len(t.image) == 0 {
 		return false
 	}
-	return bytes.Equal(lease.GetImage(), t.image) || step.OwnImage(wire.ToMounts(lease.GetInputs())) != nil &&
-		step.WithoutSystem(wire.ToDigest(lease.GetImage())) == step.WithoutSystem(wire.ToDigest(t.image))
+	return bytes.Equal(lease.GetImage(), t.image) ||
+		step.Roams(step.EncodedCommand(lease.GetCommand()), wire.ToMounts(lease.GetInputs())) &&
+			step.WithoutSystem(wire.ToDigest(lease.GetImage())) == step.WithoutSystem(wire.ToDigest(t.image))
 }
 
 func (t *Table) acknowledge(name Name, stale bool, effects *Effects) {

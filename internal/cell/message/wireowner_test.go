@@ -17,7 +17,7 @@ import (
 
 // notSent are the fields that a lease sets, and those that only the Encoder reads.
 var notSent = []string{
-	"Task.Nice", "Task.SetAside", "Task.Guessed", "Task.Unhurried", "Task.Sample", "Task.Usual",
+	"Task.Nice", "Task.SetAside", "Task.Guessed", "Task.Unhurried", "Task.Sample", "Task.Usual", "Task.FetchFrom",
 	"Requests.Released",
 }
 

@@ -61,7 +61,7 @@ func Compare(ctx context.Context, store content.Store, before, after *wire.Resol
 	if !serves(record, before, after, now) {
 		e.compareFields(fields(was), fields(now))
 	}
-	e.compareImages(before, after, now.Workspace != nil && now.Workspace.Root != "")
+	e.compareImages(before, after, now.Fetch != nil || now.Workspace != nil && now.Workspace.Root != "")
 	if now.Workspace == nil {
 		record = nil
 	}
@@ -120,6 +120,9 @@ func serves(record *observe.Record, before, after *wire.ResolvedStep, now *step.
 
 // fields spells a command out, by the names that a recipe gives its parts.
 func fields(c *step.Command) map[string]string {
+	if c.Fetch != nil {
+		return map[string]string{"fetch.integrity": c.Fetch.Integrity.String()}
+	}
 	words := make([]string, len(c.Run))
 	for i, word := range c.Run {
 		words[i] = strconv.Quote(word)

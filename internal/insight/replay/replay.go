@@ -5,6 +5,7 @@ package replay
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -42,6 +43,9 @@ func Open(ctx context.Context, store content.Store, resolved *wire.ResolvedStep)
 	task := &step.Task{
 		Name: string(resolved.GetName()), Command: step.EncodedCommand(resolved.GetCommand()),
 		Image: wire.ToDigest(resolved.GetImage()), Inputs: wire.ToMounts(resolved.GetInputs()),
+	}
+	if fetch := task.Command.Fetch(); fetch != nil {
+		return nil, fmt.Errorf("the step runs no command: it downloads %s from %q", fetch.Integrity, fetch.URLs)
 	}
 	r := &Replay{task: task}
 	var err error

@@ -23,6 +23,7 @@ import (
 // The first byte of each key. They are part of the stored format.
 const (
 	PrefixCells         = 'C' // which table
+	PrefixMirrors       = 'D' // which list
 	PrefixTold          = 'F' // build id, place among its told failures
 	PrefixPost          = 'H' // cell
 	PrefixLaterRun      = 'I' // step id, complement of the ledger index

@@ -136,6 +136,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.move(kind.BuilderMoved.GetName(), kind.BuilderMoved.GetCell())
 	case *wire.Fact_CellPosted:
 		return a.post(kind.CellPosted)
+	case *wire.Fact_FetchAllowed:
+		return put(a, disk.PrefixMirrors, a.mirrors, presentMirrors, kind.FetchAllowed)
 	case *wire.Fact_FarmDivided:
 		return a.divide(kind.FarmDivided)
 	case *wire.Fact_StepStopped:

@@ -54,6 +54,7 @@ type State struct {
 	members      map[string]*wire.MemberList
 	cells        map[string]*wire.CellTable
 	posts        map[string]*wire.CellPost
+	mirrors      map[string]*wire.FetchAllowed
 }
 
 // New returns the state on a disk. Load comes next.
@@ -98,6 +99,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixMembers, &s.members),
 		loadTable(s.disk, disk.PrefixCells, &s.cells),
 		loadTable(s.disk, disk.PrefixPost, &s.posts),
+		loadTable(s.disk, disk.PrefixMirrors, &s.mirrors),
 	)
 }
 

@@ -111,6 +111,8 @@ type NodeConfig struct {
 	// Off, since a builder must not divide a cgroup that another program manages. Set it under systemd's Delegate=yes,
 	// as the shipped unit does. See journal/cgroups-for-steps.md.
 	OwnsCgroup bool `json:"owns_cgroup,omitempty"`
+	// Mirrors has a builder's credentials for the servers from which it fetches.
+	Mirrors []Mirror `json:"mirrors,omitempty"`
 
 	Members
 	Credential trust.Credential `json:"credential"`
@@ -199,6 +201,9 @@ func (c *NodeConfig) Validate() error {
 	}
 	if _, err := c.TermGrace.Duration(); err != nil {
 		return badSetting("term_grace", err)
+	}
+	if err := c.validateMirrors(); err != nil {
+		return badSetting("mirrors", err)
 	}
 	if err := CheckCells(c.Cells); err != nil {
 		return badSetting("cells", err)

@@ -13,7 +13,7 @@ import (
 
 var (
 	stepFields = []string{
-		"attempts", "cpus", "env", "image", "inputs", "layers", "memory", "outputs", "platform", "recipes",
+		"attempts", "cpus", "env", "fetch", "image", "inputs", "layers", "memory", "outputs", "platform", "recipes",
 		"reports", "reproducible", "run", "speculate", "timeout", "workspace",
 	}
 	mergedOutputs = []string{recipe.MergedOutput}
@@ -62,7 +62,10 @@ func (p *parser) parseStep() draftStep {
 		name: p.keep(name.text), hash: hashOf(name.text), offset: name.at - p.origin, startsRun: startsRun(name.text),
 		inputs: p.inputs.copy(s.inputs), outputs: mergedOutputs,
 	}
-	if len(s.Run) == 0 {
+	if s.Fetch != nil {
+		parsed.command, parsed.outputs = p.fetchCommand(name), fetchOutputs
+		return parsed
+	} else if len(s.Run) == 0 {
 		if needsRun.text != "" {
 			p.fail(needsRun.at, `step %q has no "run", so it takes only "inputs" and "layers", and not %q`, name.text, needsRun.text)
 		}
@@ -95,6 +98,8 @@ func (p *parser) parseField(field key) {
 	switch field.text {
 	case "run":
 		p.parseRun()
+	case "fetch":
+		p.parseFetch()
 	case "inputs":
 		p.parseInputs()
 	case "image":

@@ -1,0 +1,18 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/mirror"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// setFetchFrom returns once the ledger has the list for good.
+func (t *term) setFetchFrom(ctx context.Context, prefixes []string) error {
+	if _, err := mirror.ParsePrefixes(prefixes); err != nil {
+		return invalid(err)
+	}
+	fact := &wire.Fact{Kind: &wire.Fact_FetchAllowed{FetchAllowed: &wire.FetchAllowed{Prefixes: prefixes}}}
+	return t.record(ctx, fact, func() bool { return slices.Equal(t.ledger.State().FetchFrom(), prefixes) })
+}

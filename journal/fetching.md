@@ -1,0 +1,36 @@
+# Fetch steps
+
+**The problem.** No step has a network, so dependencies took a script, `quarry put`, and digests pasted into recipes. After a change of a lock file, the build passed with the old ones.
+
+**The choice.** A fetch is an ordinary step to the evaluator, the ledger and the cache. Only three places know of it: its identity leaves out the URLs, a builder downloads in place of starting a process, and the dispatcher keeps its failures apart.
+
+## The identity
+
+It covers the hash, and the builders' stamp. It leaves out their system, so a fetch roams between pools as a step with its own image does.
+
+I first meant to leave out the stamp too. But the dispatcher joins wants by identity, and a task must be able to run in the pool of each build that waits for it. That holds for roaming only within one stamp. The stamp also lets a later release void a module that this one unpacked wrongly. The cost is one more download when every other step runs again anyway.
+
+`platform` is refused, since it is part of a step's route, and equal identities must have one route.
+
+## Failures
+
+One identity may come with many lists of URLs, and a dead mirror in one branch must not fail another.
+
+| option | why not |
+| --- | --- |
+| A task for each list | Two builds would download one file at once, and each lease's token would need the list. |
+| An identity for each list, filed in a family as workspace steps are | `steps` and the trace would show several identities for one file. |
+| **One task, and a failure that says which command it tried** | Chosen. The builds that gave that command fail, and the task runs again with another's. |
+
+The report carries the command's digest, so this holds for a lease that a new leader has adopted. The digest covers the timeout too, so an impatient build cannot fail a patient one.
+A build may wait for another's URLs before its own are tried. Within one build the evaluator makes one want for an identity, so it tries one step's URLs, and blames that step.
+
+## The prefixes
+
+The list is a fact of the ledger, and each lease of a fetch carries it. So builders keep no copy that could be stale, and a build that is accepted after a change gets the new list.
+
+The check is in the HTTP client's transport, through which redirects pass too. The credential is added there, to a copy of the request. Go's client would otherwise forward `Authorization` to other paths of the host, and to its subdomains.
+
+## Sparing a mirror
+
+A limit in each builder would let 400 builders send 400 times as many requests, and a waiting fetch would hold a slot. So the dispatcher holds fetches back, before they queue for a slot. The limit of 16 is a guess, near what npm uses for one machine.
