@@ -34,3 +34,11 @@ The check is in the HTTP client's transport, through which redirects pass too. T
 ## Sparing a mirror
 
 A limit in each builder would let 400 builders send 400 times as many requests, and a waiting fetch would hold a slot. So the dispatcher holds fetches back, before they queue for a slot. The limit of 16 is a guess, near what npm uses for one machine.
+
+## Lock files
+
+| tool | what `quarry vendor` gives | why |
+| --- | --- | --- |
+| npm | Its cache, by a step that only merges | npm looks a tarball up by its hash before it reads any index. Writing `node_modules` would imitate npm's links, bins and scripts. |
+| Cargo | A directory for each crate, unpacked by `tar` | A local registry would need an index, which the lock file cannot give. |
+| Go | A copy of every package of each required module, with `modules.txt` | The real `go mod vendor` reads the project's sources, so each edit would run it again. A merge would not do, since `modules.txt` needs each module's packages and its version of the language. |

@@ -44,6 +44,8 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newBazelrcCommand(),
 		newGocacheprogCommand(),
 		newPutCommand(),
+		newVendorCommand(),
+		newLayOutCommand(),
 		newPinCommand(),
 		newUnpinCommand(),
 		newPinsCommand(),
