@@ -876,6 +876,7 @@ type CellLoans struct {
 	Stopped       []*LoanOnBuilder       `protobuf:"bytes,14,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	Lost          []*LoanOnBuilder       `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	Greeted       bool                   `protobuf:"varint,16,opt,name=greeted,proto3" json:"greeted,omitempty"`
+	Holdings      *CellHoldings          `protobuf:"bytes,30,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1023,185 @@ func (x *CellLoans) GetGreeted() bool {
 	return false
 }
 
+func (x *CellLoans) GetHoldings() *CellHoldings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+type CellHoldings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pools         []*PoolHoldings        `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellHoldings) Reset() {
+	*x = CellHoldings{}
+	mi := &file_hosting_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellHoldings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellHoldings) ProtoMessage() {}
+
+func (x *CellHoldings) ProtoReflect() protoreflect.Message {
+	mi := &file_hosting_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellHoldings.ProtoReflect.Descriptor instead.
+func (*CellHoldings) Descriptor() ([]byte, []int) {
+	return file_hosting_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CellHoldings) GetPools() []*PoolHoldings {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+type PoolHoldings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	Image         []byte                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	Users         []*UserHolding         `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
+	Hungry        bool                   `protobuf:"varint,4,opt,name=hungry,proto3" json:"hungry,omitempty"`
+	Starved       [][]byte               `protobuf:"bytes,5,rep,name=starved,proto3" json:"starved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolHoldings) Reset() {
+	*x = PoolHoldings{}
+	mi := &file_hosting_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolHoldings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolHoldings) ProtoMessage() {}
+
+func (x *PoolHoldings) ProtoReflect() protoreflect.Message {
+	mi := &file_hosting_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolHoldings.ProtoReflect.Descriptor instead.
+func (*PoolHoldings) Descriptor() ([]byte, []int) {
+	return file_hosting_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PoolHoldings) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
+}
+
+func (x *PoolHoldings) GetImage() []byte {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *PoolHoldings) GetUsers() []*UserHolding {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *PoolHoldings) GetHungry() bool {
+	if x != nil {
+		return x.Hungry
+	}
+	return false
+}
+
+func (x *PoolHoldings) GetStarved() [][]byte {
+	if x != nil {
+		return x.Starved
+	}
+	return nil
+}
+
+type UserHolding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Slots         int64                  `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserHolding) Reset() {
+	*x = UserHolding{}
+	mi := &file_hosting_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserHolding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserHolding) ProtoMessage() {}
+
+func (x *UserHolding) ProtoReflect() protoreflect.Message {
+	mi := &file_hosting_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserHolding.ProtoReflect.Descriptor instead.
+func (*UserHolding) Descriptor() ([]byte, []int) {
+	return file_hosting_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *UserHolding) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *UserHolding) GetSlots() int64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 type CellCensus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []*BuilderGroup        `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -1032,7 +1212,7 @@ type CellCensus struct {
 
 func (x *CellCensus) Reset() {
 	*x = CellCensus{}
-	mi := &file_hosting_proto_msgTypes[12]
+	mi := &file_hosting_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1224,7 @@ func (x *CellCensus) String() string {
 func (*CellCensus) ProtoMessage() {}
 
 func (x *CellCensus) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[12]
+	mi := &file_hosting_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1237,7 @@ func (x *CellCensus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCensus.ProtoReflect.Descriptor instead.
 func (*CellCensus) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{12}
+	return file_hosting_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellCensus) GetGroups() []*BuilderGroup {
@@ -1098,7 +1278,7 @@ type BuilderGroup struct {
 
 func (x *BuilderGroup) Reset() {
 	*x = BuilderGroup{}
-	mi := &file_hosting_proto_msgTypes[13]
+	mi := &file_hosting_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1290,7 @@ func (x *BuilderGroup) String() string {
 func (*BuilderGroup) ProtoMessage() {}
 
 func (x *BuilderGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[13]
+	mi := &file_hosting_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1303,7 @@ func (x *BuilderGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderGroup.ProtoReflect.Descriptor instead.
 func (*BuilderGroup) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{13}
+	return file_hosting_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BuilderGroup) GetPlatform() string {
@@ -1249,7 +1429,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_hosting_proto_msgTypes[14]
+	mi := &file_hosting_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1441,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[14]
+	mi := &file_hosting_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1454,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{14}
+	return file_hosting_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SystemChange) GetPlatform() string {
@@ -1307,7 +1487,7 @@ type CellOffers struct {
 
 func (x *CellOffers) Reset() {
 	*x = CellOffers{}
-	mi := &file_hosting_proto_msgTypes[15]
+	mi := &file_hosting_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1499,7 @@ func (x *CellOffers) String() string {
 func (*CellOffers) ProtoMessage() {}
 
 func (x *CellOffers) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[15]
+	mi := &file_hosting_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1512,7 @@ func (x *CellOffers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellOffers.ProtoReflect.Descriptor instead.
 func (*CellOffers) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{15}
+	return file_hosting_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellOffers) GetPools() []*PoolOffer {
@@ -1356,7 +1536,7 @@ type PoolOffer struct {
 
 func (x *PoolOffer) Reset() {
 	*x = PoolOffer{}
-	mi := &file_hosting_proto_msgTypes[16]
+	mi := &file_hosting_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1548,7 @@ func (x *PoolOffer) String() string {
 func (*PoolOffer) ProtoMessage() {}
 
 func (x *PoolOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[16]
+	mi := &file_hosting_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1561,7 @@ func (x *PoolOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolOffer.ProtoReflect.Descriptor instead.
 func (*PoolOffer) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{16}
+	return file_hosting_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PoolOffer) GetPlatform() string {
@@ -1449,7 +1629,7 @@ type LoanRequest struct {
 
 func (x *LoanRequest) Reset() {
 	*x = LoanRequest{}
-	mi := &file_hosting_proto_msgTypes[17]
+	mi := &file_hosting_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1641,7 @@ func (x *LoanRequest) String() string {
 func (*LoanRequest) ProtoMessage() {}
 
 func (x *LoanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[17]
+	mi := &file_hosting_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1654,7 @@ func (x *LoanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
 func (*LoanRequest) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{17}
+	return file_hosting_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LoanRequest) GetName() *LeaseName {
@@ -1595,7 +1775,7 @@ type LoanGrant struct {
 
 func (x *LoanGrant) Reset() {
 	*x = LoanGrant{}
-	mi := &file_hosting_proto_msgTypes[18]
+	mi := &file_hosting_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1787,7 @@ func (x *LoanGrant) String() string {
 func (*LoanGrant) ProtoMessage() {}
 
 func (x *LoanGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[18]
+	mi := &file_hosting_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1800,7 @@ func (x *LoanGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanGrant.ProtoReflect.Descriptor instead.
 func (*LoanGrant) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{18}
+	return file_hosting_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LoanGrant) GetName() *LeaseName {
@@ -1671,7 +1851,7 @@ type PassedMessage struct {
 
 func (x *PassedMessage) Reset() {
 	*x = PassedMessage{}
-	mi := &file_hosting_proto_msgTypes[19]
+	mi := &file_hosting_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1863,7 @@ func (x *PassedMessage) String() string {
 func (*PassedMessage) ProtoMessage() {}
 
 func (x *PassedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[19]
+	mi := &file_hosting_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1876,7 @@ func (x *PassedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedMessage.ProtoReflect.Descriptor instead.
 func (*PassedMessage) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{19}
+	return file_hosting_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PassedMessage) GetBuilder() string {
@@ -1745,7 +1925,7 @@ type LoanOnBuilder struct {
 
 func (x *LoanOnBuilder) Reset() {
 	*x = LoanOnBuilder{}
-	mi := &file_hosting_proto_msgTypes[20]
+	mi := &file_hosting_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1937,7 @@ func (x *LoanOnBuilder) String() string {
 func (*LoanOnBuilder) ProtoMessage() {}
 
 func (x *LoanOnBuilder) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[20]
+	mi := &file_hosting_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1950,7 @@ func (x *LoanOnBuilder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanOnBuilder.ProtoReflect.Descriptor instead.
 func (*LoanOnBuilder) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{20}
+	return file_hosting_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoanOnBuilder) GetName() *LeaseName {
@@ -1872,7 +2052,7 @@ const file_hosting_proto_rawDesc = "" +
 	"\x06Demand\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x1c\n" +
-	"\tmebibytes\x18\x03 \x01(\x03R\tmebibytes\"\xee\x05\n" +
+	"\tmebibytes\x18\x03 \x01(\x03R\tmebibytes\"\xa3\x06\n" +
 	"\tCellLoans\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\bR\brollCall\x12-\n" +
 	"\x06census\x18\x02 \x01(\v2\x15.quarry.v1.CellCensusR\x06census\x122\n" +
@@ -1891,7 +2071,19 @@ const file_hosting_proto_rawDesc = "" +
 	"\aoverdue\x18\r \x03(\v2\x18.quarry.v1.LoanOnBuilderR\aoverdue\x122\n" +
 	"\astopped\x18\x0e \x03(\v2\x18.quarry.v1.LoanOnBuilderR\astopped\x12,\n" +
 	"\x04lost\x18\x0f \x03(\v2\x18.quarry.v1.LoanOnBuilderR\x04lost\x12\x18\n" +
-	"\agreeted\x18\x10 \x01(\bR\agreeted\"p\n" +
+	"\agreeted\x18\x10 \x01(\bR\agreeted\x123\n" +
+	"\bholdings\x18\x1e \x01(\v2\x17.quarry.v1.CellHoldingsR\bholdings\"=\n" +
+	"\fCellHoldings\x12-\n" +
+	"\x05pools\x18\x01 \x03(\v2\x17.quarry.v1.PoolHoldingsR\x05pools\"\xa0\x01\n" +
+	"\fPoolHoldings\x12\x1a\n" +
+	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\x12,\n" +
+	"\x05users\x18\x03 \x03(\v2\x16.quarry.v1.UserHoldingR\x05users\x12\x16\n" +
+	"\x06hungry\x18\x04 \x01(\bR\x06hungry\x12\x18\n" +
+	"\astarved\x18\x05 \x03(\fR\astarved\"7\n" +
+	"\vUserHolding\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\fR\x04user\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\x03R\x05slots\"p\n" +
 	"\n" +
 	"CellCensus\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.quarry.v1.BuilderGroupR\x06groups\x121\n" +
@@ -1979,7 +2171,7 @@ func file_hosting_proto_rawDescGZIP() []byte {
 	return file_hosting_proto_rawDescData
 }
 
-var file_hosting_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_hosting_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_hosting_proto_goTypes = []any{
 	(*CellAppointment)(nil), // 0: quarry.v1.CellAppointment
 	(*CellMeeting)(nil),     // 1: quarry.v1.CellMeeting
@@ -1993,84 +2185,90 @@ var file_hosting_proto_goTypes = []any{
 	(*LoadPart)(nil),        // 9: quarry.v1.LoadPart
 	(*Demand)(nil),          // 10: quarry.v1.Demand
 	(*CellLoans)(nil),       // 11: quarry.v1.CellLoans
-	(*CellCensus)(nil),      // 12: quarry.v1.CellCensus
-	(*BuilderGroup)(nil),    // 13: quarry.v1.BuilderGroup
-	(*SystemChange)(nil),    // 14: quarry.v1.SystemChange
-	(*CellOffers)(nil),      // 15: quarry.v1.CellOffers
-	(*PoolOffer)(nil),       // 16: quarry.v1.PoolOffer
-	(*LoanRequest)(nil),     // 17: quarry.v1.LoanRequest
-	(*LoanGrant)(nil),       // 18: quarry.v1.LoanGrant
-	(*PassedMessage)(nil),   // 19: quarry.v1.PassedMessage
-	(*LoanOnBuilder)(nil),   // 20: quarry.v1.LoanOnBuilder
-	(*CellPost)(nil),        // 21: quarry.v1.CellPost
-	(*CellTable)(nil),       // 22: quarry.v1.CellTable
-	(*BuilderMove)(nil),     // 23: quarry.v1.BuilderMove
-	(*ChangeRequest)(nil),   // 24: quarry.v1.ChangeRequest
-	(*Fact)(nil),            // 25: quarry.v1.Fact
-	(*PlatformImage)(nil),   // 26: quarry.v1.PlatformImage
-	(*NodeStatus)(nil),      // 27: quarry.v1.NodeStatus
-	(*ClusterSnapshot)(nil), // 28: quarry.v1.ClusterSnapshot
-	(*LeaseName)(nil),       // 29: quarry.v1.LeaseName
-	(*Task)(nil),            // 30: quarry.v1.Task
-	(*BuilderState)(nil),    // 31: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 32: quarry.v1.LeaderMessage
-	(*BuilderMessage)(nil),  // 33: quarry.v1.BuilderMessage
-	(*Piece)(nil),           // 34: quarry.v1.Piece
+	(*CellHoldings)(nil),    // 12: quarry.v1.CellHoldings
+	(*PoolHoldings)(nil),    // 13: quarry.v1.PoolHoldings
+	(*UserHolding)(nil),     // 14: quarry.v1.UserHolding
+	(*CellCensus)(nil),      // 15: quarry.v1.CellCensus
+	(*BuilderGroup)(nil),    // 16: quarry.v1.BuilderGroup
+	(*SystemChange)(nil),    // 17: quarry.v1.SystemChange
+	(*CellOffers)(nil),      // 18: quarry.v1.CellOffers
+	(*PoolOffer)(nil),       // 19: quarry.v1.PoolOffer
+	(*LoanRequest)(nil),     // 20: quarry.v1.LoanRequest
+	(*LoanGrant)(nil),       // 21: quarry.v1.LoanGrant
+	(*PassedMessage)(nil),   // 22: quarry.v1.PassedMessage
+	(*LoanOnBuilder)(nil),   // 23: quarry.v1.LoanOnBuilder
+	(*CellPost)(nil),        // 24: quarry.v1.CellPost
+	(*CellTable)(nil),       // 25: quarry.v1.CellTable
+	(*BuilderMove)(nil),     // 26: quarry.v1.BuilderMove
+	(*ChangeRequest)(nil),   // 27: quarry.v1.ChangeRequest
+	(*Fact)(nil),            // 28: quarry.v1.Fact
+	(*PlatformImage)(nil),   // 29: quarry.v1.PlatformImage
+	(*NodeStatus)(nil),      // 30: quarry.v1.NodeStatus
+	(*ClusterSnapshot)(nil), // 31: quarry.v1.ClusterSnapshot
+	(*LeaseName)(nil),       // 32: quarry.v1.LeaseName
+	(*Task)(nil),            // 33: quarry.v1.Task
+	(*BuilderState)(nil),    // 34: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),   // 35: quarry.v1.LeaderMessage
+	(*BuilderMessage)(nil),  // 36: quarry.v1.BuilderMessage
+	(*Piece)(nil),           // 37: quarry.v1.Piece
 }
 var file_hosting_proto_depIdxs = []int32{
-	21, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
-	22, // 1: quarry.v1.CellAppointment.table:type_name -> quarry.v1.CellTable
-	21, // 2: quarry.v1.CellMeeting.caller:type_name -> quarry.v1.CellPost
-	21, // 3: quarry.v1.CellMeeting.callee:type_name -> quarry.v1.CellPost
-	21, // 4: quarry.v1.CellOrders.posts:type_name -> quarry.v1.CellPost
+	24, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
+	25, // 1: quarry.v1.CellAppointment.table:type_name -> quarry.v1.CellTable
+	24, // 2: quarry.v1.CellMeeting.caller:type_name -> quarry.v1.CellPost
+	24, // 3: quarry.v1.CellMeeting.callee:type_name -> quarry.v1.CellPost
+	24, // 4: quarry.v1.CellOrders.posts:type_name -> quarry.v1.CellPost
 	3,  // 5: quarry.v1.CellOrders.questions:type_name -> quarry.v1.FarmQuestion
-	23, // 6: quarry.v1.CellOrders.moves:type_name -> quarry.v1.BuilderMove
-	24, // 7: quarry.v1.FarmQuestion.change:type_name -> quarry.v1.ChangeRequest
-	25, // 8: quarry.v1.CellReport.facts:type_name -> quarry.v1.Fact
+	26, // 6: quarry.v1.CellOrders.moves:type_name -> quarry.v1.BuilderMove
+	27, // 7: quarry.v1.FarmQuestion.change:type_name -> quarry.v1.ChangeRequest
+	28, // 8: quarry.v1.CellReport.facts:type_name -> quarry.v1.Fact
 	5,  // 9: quarry.v1.CellReport.summary:type_name -> quarry.v1.CellSummary
 	8,  // 10: quarry.v1.CellReport.replies:type_name -> quarry.v1.FarmReply
 	6,  // 11: quarry.v1.CellSummary.lines:type_name -> quarry.v1.PoolLine
-	26, // 12: quarry.v1.CellSummary.canary_images:type_name -> quarry.v1.PlatformImage
+	29, // 12: quarry.v1.CellSummary.canary_images:type_name -> quarry.v1.PlatformImage
 	7,  // 13: quarry.v1.PoolLine.waiting:type_name -> quarry.v1.WaitingUser
-	27, // 14: quarry.v1.FarmReply.builders:type_name -> quarry.v1.NodeStatus
-	28, // 15: quarry.v1.FarmReply.snapshot:type_name -> quarry.v1.ClusterSnapshot
+	30, // 14: quarry.v1.FarmReply.builders:type_name -> quarry.v1.NodeStatus
+	31, // 15: quarry.v1.FarmReply.snapshot:type_name -> quarry.v1.ClusterSnapshot
 	9,  // 16: quarry.v1.FarmReply.loads:type_name -> quarry.v1.LoadPart
 	10, // 17: quarry.v1.LoadPart.builders:type_name -> quarry.v1.Demand
 	10, // 18: quarry.v1.LoadPart.busy:type_name -> quarry.v1.Demand
 	10, // 19: quarry.v1.LoadPart.waiting:type_name -> quarry.v1.Demand
 	10, // 20: quarry.v1.LoadPart.stranded:type_name -> quarry.v1.Demand
-	12, // 21: quarry.v1.CellLoans.census:type_name -> quarry.v1.CellCensus
-	17, // 22: quarry.v1.CellLoans.requests:type_name -> quarry.v1.LoanRequest
-	29, // 23: quarry.v1.CellLoans.returned:type_name -> quarry.v1.LeaseName
-	19, // 24: quarry.v1.CellLoans.to_builders:type_name -> quarry.v1.PassedMessage
-	17, // 25: quarry.v1.CellLoans.claims:type_name -> quarry.v1.LoanRequest
-	15, // 26: quarry.v1.CellLoans.offers:type_name -> quarry.v1.CellOffers
-	29, // 27: quarry.v1.CellLoans.queued:type_name -> quarry.v1.LeaseName
-	29, // 28: quarry.v1.CellLoans.declined:type_name -> quarry.v1.LeaseName
-	18, // 29: quarry.v1.CellLoans.grants:type_name -> quarry.v1.LoanGrant
-	19, // 30: quarry.v1.CellLoans.from_builders:type_name -> quarry.v1.PassedMessage
-	20, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
-	20, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
-	20, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
-	13, // 34: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
-	14, // 35: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
-	16, // 36: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
-	29, // 37: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
-	30, // 38: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
-	29, // 39: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
-	31, // 40: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
-	32, // 41: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
-	33, // 42: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
-	29, // 43: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
-	34, // 44: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
-	34, // 45: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
-	34, // 46: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
-	34, // 47: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
-	46, // [46:48] is the sub-list for method output_type
-	44, // [44:46] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 21: quarry.v1.CellLoans.census:type_name -> quarry.v1.CellCensus
+	20, // 22: quarry.v1.CellLoans.requests:type_name -> quarry.v1.LoanRequest
+	32, // 23: quarry.v1.CellLoans.returned:type_name -> quarry.v1.LeaseName
+	22, // 24: quarry.v1.CellLoans.to_builders:type_name -> quarry.v1.PassedMessage
+	20, // 25: quarry.v1.CellLoans.claims:type_name -> quarry.v1.LoanRequest
+	18, // 26: quarry.v1.CellLoans.offers:type_name -> quarry.v1.CellOffers
+	32, // 27: quarry.v1.CellLoans.queued:type_name -> quarry.v1.LeaseName
+	32, // 28: quarry.v1.CellLoans.declined:type_name -> quarry.v1.LeaseName
+	21, // 29: quarry.v1.CellLoans.grants:type_name -> quarry.v1.LoanGrant
+	22, // 30: quarry.v1.CellLoans.from_builders:type_name -> quarry.v1.PassedMessage
+	23, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
+	23, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
+	23, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
+	12, // 34: quarry.v1.CellLoans.holdings:type_name -> quarry.v1.CellHoldings
+	13, // 35: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
+	14, // 36: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
+	16, // 37: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
+	17, // 38: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
+	19, // 39: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
+	32, // 40: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
+	33, // 41: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
+	32, // 42: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
+	34, // 43: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
+	35, // 44: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
+	36, // 45: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
+	32, // 46: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
+	37, // 47: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
+	37, // 48: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
+	37, // 49: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
+	37, // 50: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_hosting_proto_init() }
@@ -2092,7 +2290,7 @@ func file_hosting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hosting_proto_rawDesc), len(file_hosting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

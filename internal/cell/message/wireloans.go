@@ -29,6 +29,9 @@ func (l *Loans) Wire() *wire.CellLoans {
 	if l.Offers != nil {
 		encoded.Offers = &wire.CellOffers{Pools: each(l.Offers.Pools, fromOffer)}
 	}
+	if l.Holdings != nil {
+		encoded.Holdings = &wire.CellHoldings{Pools: each(l.Holdings.Pools, fromHoldings)}
+	}
 	return encoded
 }
 
@@ -59,7 +62,30 @@ func ToLoans(l *wire.CellLoans) *Loans {
 	if l.GetOffers() != nil {
 		loans.Offers = &Offers{Pools: each(l.GetOffers().GetPools(), toOffer)}
 	}
+	if l.GetHoldings() != nil {
+		loans.Holdings = &Holdings{Pools: each(l.GetHoldings().GetPools(), toHoldings)}
+	}
 	return loans
+}
+
+func fromHoldings(p PoolHoldings) *wire.PoolHoldings {
+	return &wire.PoolHoldings{
+		Platform: p.Platform, Image: p.Image[:], Hungry: p.Hungry,
+		Starved: each(p.Starved, func(id string) []byte { return []byte(id) }),
+		Users: each(p.Users, func(h Holding) *wire.UserHolding {
+			return &wire.UserHolding{User: []byte(h.User), Slots: int64(h.Slots)}
+		}),
+	}
+}
+
+func toHoldings(p *wire.PoolHoldings) PoolHoldings {
+	return PoolHoldings{
+		Platform: p.GetPlatform(), Image: wire.ToDigest(p.GetImage()), Hungry: p.GetHungry(),
+		Starved: each(p.GetStarved(), func(id []byte) string { return string(id) }),
+		Users: each(p.GetUsers(), func(h *wire.UserHolding) Holding {
+			return Holding{User: string(h.GetUser()), Slots: int(h.GetSlots())}
+		}),
+	}
 }
 
 func fromOnBuilder(on OnBuilder) *wire.LoanOnBuilder {
