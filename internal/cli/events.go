@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -45,6 +46,8 @@ func isEvents(text io.Reader) bool {
 
 var eventStart = regexp.MustCompile(`^\{"event":"(step_started|step_ended|build_ended)","time":"[^"]+","build":"`)
 
+const mostUnwrittenBytes = 64 << 10
+
 // An eventLog writes the file of --events. Whatever leaders repeat or miss, each step in it starts and then ends,
 // and the build's end comes last. A step starts a second time only if it then has another outcome.
 type eventLog struct {
@@ -52,8 +55,11 @@ type eventLog struct {
 	bound func(write func() error) error // for a file whose reader may stall
 	err   error                          // the first
 	build string
+	lines bytes.Buffer // that are not yet written
+	time  string       // of those
 
 	started []*wire.StepEvent
+	ended   int                // of those
 	state   map[step.ID]string // as last written
 	unheard unheardSteps
 }
@@ -71,13 +77,31 @@ func (l *eventLog) heed(ctx context.Context) {
 	}
 }
 
+// write adds a line, which flush will write.
 func (l *eventLog) write(line eventJSON) {
-	line.Time, line.Build = time.Now().UTC().Format(timeLayout), l.build
-	encoder := json.NewEncoder(l.file)
-	if encoder.SetEscapeHTML(false); l.err == nil && l.bound != nil {
-		l.err = l.bound(func() error { return encoder.Encode(line) })
-	} else if l.err == nil {
-		l.err = encoder.Encode(line)
+	if l.lines.Len() == 0 {
+		l.time = time.Now().UTC().Format(timeLayout)
+	}
+	line.Time, line.Build = l.time, l.build
+	encoder := json.NewEncoder(&l.lines)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(&line) // it has no field that can fail
+	if l.lines.Len() >= mostUnwrittenBytes {
+		l.flush()
+	}
+}
+
+// flush writes whole lines. A rebuild has 80,000, so a call of the system for each would take most of a second.
+func (l *eventLog) flush() {
+	lines := l.lines.Bytes()
+	write := func() error { _, err := l.file.Write(lines); return err }
+	if len(lines) > 0 && l.err == nil && l.bound != nil {
+		l.err = l.bound(write)
+	} else if len(lines) > 0 && l.err == nil {
+		l.err = write()
+	}
+	if l.lines.Reset(); l.err != nil {
+		l.lines = bytes.Buffer{} // a write that has stalled still has the old one
 	}
 }
 
@@ -98,7 +122,7 @@ func (l *eventLog) note(event *wire.StepEvent) {
 	if now == wire.SpanRunning {
 		return
 	}
-	line.Event, line.How = "step_ended", now
+	line.Event, line.How, l.ended = "step_ended", now, l.ended+1
 	if failure := wire.ToFailure(event.GetFailure()); failure != nil {
 		failure.Step = line.Name
 		line.Failure = toFailureJSON(failure)
@@ -116,7 +140,9 @@ func (l *eventLog) note(event *wire.StepEvent) {
 func (l *eventLog) close() error {
 	if l == nil {
 		return nil
-	} else if err := cmp.Or(l.err, l.file.Close()); err != nil {
+	}
+	l.flush()
+	if err := cmp.Or(l.err, l.file.Close()); err != nil {
 		return fmt.Errorf("--events: %w", err)
 	}
 	return nil

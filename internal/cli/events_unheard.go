@@ -34,6 +34,9 @@ type unheardSteps struct {
 }
 
 func (l *eventLog) running() []*wire.StepEvent {
+	if l.ended == len(l.started) {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(l.started), func(event *wire.StepEvent) bool {
 		return l.state[wire.ToDigest(event.GetId())] != wire.SpanRunning
 	})
@@ -77,6 +80,7 @@ func (l *eventLog) end(ctx context.Context, farm history, result *client.Result)
 	var steps []client.Step
 	complete := result.EventsComplete && len(l.running()) == 0
 	if !complete && (len(l.started) > 0 || result.Progress.Ran > 0 || result.Failure != nil) {
+		l.flush() // the listing may take long
 		var err error
 		missed := l.unheard.broken || int64(len(l.started)) < result.Progress.Ran
 		if steps, err = farm.Steps(ctx, l.build); err != nil && (missed || len(l.running()) > 0) {
@@ -98,6 +102,7 @@ func (l *eventLog) end(ctx context.Context, farm history, result *client.Result)
 	}
 	build := toBuildJSON(l.build, result)
 	l.write(eventJSON{Event: "build_ended", State: build.State, Failure: build.Failure})
+	l.flush()
 }
 
 // addRuns ends the steps that ran, in the order in which they did. It returns those that failed.

@@ -93,7 +93,7 @@ func (w *watcher) listener(ctx context.Context, farm *client.Client, id string) 
 	if listener.AllEvents = w.events != nil; listener.AllEvents {
 		w.events.follow(id)
 		w.events.heed(ctx)
-		listener.Resumed = w.events.resume
+		listener.Resumed, listener.CaughtUp = w.events.resume, w.events.flush
 	} else if !w.hearsFailures {
 		return listener
 	}

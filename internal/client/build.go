@@ -66,6 +66,8 @@ type Listener struct {
 	// After a failover, events may be repeated or missing.
 	Event     func(*wire.StepEvent)
 	AllEvents bool
+	// CaughtUp is called after each run of events that have come together.
+	CaughtUp func()
 	// Resumed is called when the watch begins anew, as after a failover.
 	Resumed func()
 	// Part asks for the build's own result, and not that of the command which it is a part of.
@@ -103,6 +105,9 @@ func (c *Client) Follow(ctx context.Context, id string, listener Listener) (resu
 			case len(update.GetEvents()) > 0:
 				for _, event := range update.GetEvents() {
 					listener.Event(event)
+				}
+				if listener.CaughtUp != nil {
+					listener.CaughtUp()
 				}
 			case progress != nil:
 				progress(toProgress(update.GetProgress()))
