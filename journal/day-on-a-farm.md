@@ -74,3 +74,34 @@ Since then the fixes of 0.9 have cost speed, some of that has been won back, and
 **Which hops make up the median's added wait on 1,000 builders, and which the slowest builds'?** In particular, is the 0.9 s that the last run left unexplained the late start of an inherited compile?
 
 One machine cannot say. A small Day has no herd of twenty packaging steps, no cold builder and no round trip, and stand-ins move no bytes. Fewer builders would be warmer and would see smaller herds, so the farm is the first one again, which is the smallest that is Day: 584 cores.
+
+## The run at 351c8e8e
+
+It had seed 6841, seven cells in the leader's process, and one copy of the BPF programs for each machine. Every output was right, but **it missed a gate**: 1,153,046 executions for 1,152,595 steps. So it has no figure, only findings. The 918 small builds added 8.0 s at the median, and 54 s at p99.
+
+The machines were far worse than last time. Their hosts took 10 to 50% of the processor time of about half of them, and a round trip took 3 ms at least. About 400 runs were void because their builder was starved, and a few steps got a backup. The first build had 25 such runs, so the Day was started again with `--disturbed`, on that base.
+
+| the median build's chain, s | before its start | beyond its duration |
+| --- | --- | --- |
+| sealing; uploading | 0.23; 0.15 | |
+| configure | 0.27 | 0.06 |
+| the inherited compile of 30 s | 0.28 | 0.02 |
+| archive | 0.43 | 0.32 |
+| link | 0.62 | 0.24 |
+| **packaging** | **2.71** | **1.32** |
+| **the client's exit** | **1.34** | |
+
+**The suspect is innocent.** The inherited compile started 0.28 s late. The loss is at the end of the build, where the herd is.
+
+| finding | evidence |
+| --- | --- |
+| Packaging piles up. | The 424 runs whose timings were kept had 127 builders, and 164 of them had three machines. They came in pairs on one core. Staging took 0.75 s at the median and 4.1 s at p90, so the booked builder often lacked the inputs. |
+| A client with `--events` listed all its build's steps at the end. | It took 1.5 to 3 s to exit, and the others 0.05 s. Those listings were a fifth of the leader's CPU, at the very time of a herd. |
+| It also wrote each event by itself. | The median client took 2 s of CPU, and that of the first build, which had no events, 1 s. |
+| Storing a program is slow. | 0.25 s at the median, and 1.2 s at p90. Cache nodes were about 45% busy, and wrote 33 MiB a second each. |
+| The leader used 5.1 of its 8 cores. | Its ledger's loop was 0.53 busy, and each cell's 0.3 to 0.4. Recording took 0.03 to 0.07 s at each hop. |
+| The slowest builds are the rig's fault. | The disks of two client machines stalled, and sealing took up to 70 s. The nine slowest builds lost 60 of their 65 s before their upload. Checkouts must lie in memory, and `--page-in` is not enough. |
+
+Two builders' machines had an older kernel, whose tmpfs lists in another order. That is the other system image of the earlier runs. They were replaced before the load.
+
+Writing events in batches took those of a rebuild from 0.48 s of CPU to 0.2 s, in a benchmark.
