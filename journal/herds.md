@@ -45,3 +45,17 @@ With all that, and changes to clients, builders and cache nodes, the same Day ad
   A link is now announced once it lacks a quarter of its inputs, and a build has 2,048 hints. In the model at 100 MB/s, the links' p90 fell from 0.43 to 0.22 s. With half in place of a quarter it was 0.18 s, for one more hint each.
 
 **Not mended:** a cold build has no likes, so it is not paced. `load hog --steps 8000 --rate 3 --time-scale 0.1 --slots 256` still costs small builds 1.63, 2.46 and 1.36 s at the 99th percentile, on 32 cores.
+
+## With cells, and twenty builders to a machine
+
+A Day on 1,000 builders in seven cells (351c8e8e) lost 4 s of its median 8 s in the last step. Of 424 such steps, 164 ran on three of the 50 machines, and half staged for over 0.75 s. Reading the code gave three causes.
+
+| cause | change |
+| --- | --- |
+| All last steps have one command, so they come to one cell. That cell had been filled by the builders that joined next, and by moves in the order of their names. So it had whole machines. | A builder says which kernel it runs on. The builders of one machine get seats in different cells, and moves go in the order of a hash. |
+| One builder in 32 may be at a heavy prefetch. That was 31 for the farm, and had become 4 for this cell. | The bound goes by the whole farm. |
+| Placement took builders to be independent. | A bulky step counts a quarter as much against its neighbours on a machine as against its own core. A heavy fetch counts half as much again for each neighbour that is fetching. A bulky step draws eight more candidates, so that it finds a quiet machine. |
+
+The two factors are guesses. Only a test of the dispatcher had checked these changes when they were made.
+
+**Not built.** A herd still has only the builders of one cell. Booking a builder of another would need the hint and the step to meet there.

@@ -153,7 +153,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 		b.executor.Mirrors = append(b.executor.Mirrors, download.Credential{Prefix: prefix, Authorization: m.Authorization})
 	}
 	b.table.Memory, b.stepMemory = b.executor.Limits.TotalMemoryBytes, cmp.Or(config.StepMemoryBytes, math.MaxInt64)
-	b.table.Zone, b.born = config.Zone, time.Now()
+	b.table.Zone, b.table.Machine, b.born = config.Zone, machine(), time.Now()
 	return b
 }
 

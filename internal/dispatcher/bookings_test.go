@@ -62,7 +62,10 @@ func linkOfBuild(build, own int) step.Want {
 // unless that is at -1. It returns the steps, and the builders that fetched for them.
 func herd(f *farm, cores, own int) (steps []step.Want, told map[*builder]bool) {
 	for i := range 1000 {
-		f.addBuilder(strconv.Itoa(i), 32).state.Cores = int32(cores)
+		b := f.addBuilder(strconv.Itoa(i), 32)
+		if b.state.Cores = int32(cores); f.perMachine > 0 {
+			b.state.Machine = uint64(1 + i/f.perMachine)
+		}
 	}
 	f.pass(time.Second)
 	for i := range 50 {
@@ -122,4 +125,31 @@ func TestEditsOfDifferentInputsShareNoBooking(t *testing.T) {
 		f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: known}})
 	}
 	f.wantCount("builders that fetch", len(f.finishPrefetches()), 3)
+}
+
+func TestAHerdSpreadsOverMachines(t *testing.T) {
+	f := newFarm(t)
+	f.perMachine = 20
+	f.submit("earlier", "u")
+	for i := range 60 { // an earlier herd has left three machines with nearly all of the inputs
+		b := f.addBuilder("warm "+strconv.Itoa(i), 1)
+		b.state.Machine = uint64(1000 + i/f.perMachine)
+		f.Want("earlier", []step.Want{linkOfBuild(1000+i, 1)})
+		f.flush()
+	}
+	for _, b := range f.builders {
+		b.state.Slots = 32
+		f.succeed(b)
+	}
+	steps, _ := herd(f, 1, 0)
+	for i := range steps {
+		f.Want(strconv.Itoa(i), steps[i:i+1])
+	}
+	f.flush()
+	on := map[uint64]int{}
+	for _, b := range f.builders {
+		if on[b.state.GetMachine()] += len(b.running); on[b.state.GetMachine()] > 4 {
+			t.Fatalf("%d of 50 steps run on one machine", on[b.state.GetMachine()])
+		}
+	}
 }

@@ -27,6 +27,7 @@ type farm struct {
 	t          testing.TB
 	term       uint64
 	builders   []*builder
+	perMachine int // builders, in a herd; 0 if they do not say
 	streams    fleet.Connection
 	trace      map[step.ID]*step.Entry
 	unreadable error // of the trace

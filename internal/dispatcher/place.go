@@ -22,6 +22,7 @@ type estimator struct {
 	likes   *likes.Table
 	stores  storeTimes
 	meanRun time.Duration
+	drawn   uint64 // builders, as candidates
 }
 
 func (es *estimator) describe(t *task) *placement.Step {
@@ -95,6 +96,12 @@ func (es *estimator) options(t *task) placement.Options {
 		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(es.Fleet.Named(candidate.Name)) },
 		MeanRun: es.meanRun,
 	}
+	if members := t.pool.Members; len(members) > 0 {
+		options.Any = func() *placement.Builder {
+			es.drawn++
+			return &members[es.drawn*stride%uint64(len(members))].Builder
+		}
+	}
 	if len(t.pool.Free) > 0 {
 		options.Emptiest = &t.pool.Free[0].Builder
 	}
@@ -117,7 +124,7 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 			continue
 		}
 		options := es.options(&task{pool: p, need: needOf(hint.Command)})
-		options.Another = &p.Members[es.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
+		options.Another = options.Any() // a booking leaves the emptiest as it is
 		name := step.FullName(hint.Route, hint.Name)
 		b.bookings[name] = es.placer.Anticipate(es.placer.Describe(name, string(hint.Command), hint.Inputs), b.bookings[name], options)
 	}

@@ -77,8 +77,9 @@ func (e *entry) join(builds []string) {
 
 // A Table holds one builder's leases and unacknowledged reports.
 type Table struct {
-	Zone   string // for the leader to show
-	Memory int64  // that its steps may use together
+	Zone    string // for the leader to show
+	Machine uint64 // see wire.BuilderState
+	Memory  int64  // that its steps may use together
 
 	cacheInDoubt atomic.Bool
 
@@ -360,6 +361,7 @@ func (t *Table) State() *wire.BuilderState {
 		Platform: t.platform, Zone: t.Zone, Image: t.image, Slots: t.slots, Cores: t.cores, Memory: t.Memory,
 		Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
 		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads, LastChange: t.lastChange,
+		Machine: t.Machine,
 	}
 }
 

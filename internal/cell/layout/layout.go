@@ -33,7 +33,8 @@ type Farm struct {
 type seat struct {
 	name, platform string
 	cell           int
-	slots          int // 0 while it is down or drained
+	slots          int    // 0 while it is down or drained
+	machine        uint64 // 0 unless this Farm has seated it
 }
 
 type platform struct {
@@ -52,6 +53,9 @@ func (l *load) add(s *seat, sign int) { l.slots, l.builders = l.slots+sign*s.slo
 // Note takes what the ledger has of a builder.
 func (f *Farm) Note(seen *wire.BuilderSeen) {
 	s := &seat{name: seen.GetName(), platform: seen.GetPlatform(), cell: int(seen.GetCell())}
+	if old := f.seats[s.name]; old != nil {
+		s.machine = old.machine
+	}
 	if seen.GetUp() && !seen.GetDraining() {
 		s.slots = int(seen.GetSlots())
 	}
@@ -107,13 +111,31 @@ func (f *Farm) CellOf(name string) (cell int, known bool) {
 }
 
 // Seat gives a new builder the cell in which its platform has the fewest slots. That may be one which the platform is
-// only about to get, so that the builder need not move then.
+// only about to get, so that the builder need not move then. But first, the builders of one machine go to different
+// cells. All steps with one command come to one cell, and a herd of those should not meet on a few machines.
 func (f *Farm) Seat(table *wire.CellTable, name string, state *wire.BuilderState) (cell int) {
 	s := &seat{name: name, platform: state.GetPlatform(), slots: max(int(state.GetSlots()), 1)}
+	s.machine = state.GetMachine()
 	p := cmp.Or(f.platforms[s.platform], &platform{})
-	s.cell = lightest(&p.loads, cellsOf(table, resized(table, entryOf(table, s.platform), p.builders+1)))
+	cells := cellsOf(table, resized(table, entryOf(table, s.platform), p.builders+1))
+	s.cell = lightest(&p.loads, f.withFewestNeighbours(s, cells))
 	f.put(s)
 	return s.cell
+}
+
+// withFewestNeighbours returns those of some cells that have the fewest builders of s's machine and platform.
+func (f *Farm) withFewestNeighbours(s *seat, cells []int) []int {
+	if s.machine == 0 || len(cells) == 1 {
+		return cells
+	}
+	var neighbours [cluster.MaxCells]int
+	for _, other := range f.seats {
+		if other.machine == s.machine && other.platform == s.platform && other.slots > 0 && other.name != s.name {
+			neighbours[other.cell]++
+		}
+	}
+	fewest := neighbours[slices.MinFunc(cells, func(a, b int) int { return neighbours[a] - neighbours[b] })]
+	return slices.DeleteFunc(cells, func(cell int) bool { return neighbours[cell] > fewest })
 }
 
 func lightest(loads *[cluster.MaxCells]load, cells []int) int {

@@ -1,8 +1,11 @@
 package layout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -12,7 +15,11 @@ import (
 // moves once at most, and only if that makes two cells more alike.
 func (f *Farm) Moves(table *wire.CellTable) (moves []*wire.BuilderMove) {
 	byPlatform := map[string][]*seat{}
-	for _, name := range slices.Sorted(maps.Keys(f.seats)) {
+	// Builders with names that are alike tend to share a machine, and should not move together.
+	scattered := func(a, b string) int {
+		return cmp.Or(cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)), cmp.Compare(a, b))
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(f.seats), scattered) {
 		s := f.seats[name]
 		byPlatform[s.platform] = append(byPlatform[s.platform], s)
 	}

@@ -209,6 +209,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Busy = float64(state.GetBusy())
+	f.placer.SetMachine(&b.Builder, state.GetMachine())
 	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
 	image := wire.ToDigest(state.GetImage())
 	size, memory := b.sizeIn(state)

@@ -82,7 +82,11 @@ func (f *Fleet[B, P]) SetCensus(cell int, census *message.Census) {
 			p.LastChange, p.ChangedFile = change.Description, change.File
 		}
 	}
-	f.changesIn[cell] = census.Changes
+	f.changesIn[cell], f.placer.Elsewhere = census.Changes, 0
+	for _, p := range f.Pools {
+		builders, _ := countElsewhere(p.Elsewhere, func(*Group) bool { return true })
+		f.placer.Elsewhere += builders
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.platforms)) {
 		f.reconsiderImage(f.platforms[name])
 	}

@@ -35,6 +35,7 @@ func (f *Fleet[B, P]) drop(gone func(*Builder[B, P]) bool) {
 			return false
 		}
 		b.Cool()
+		f.placer.SetMachine(&b.Builder, 0)
 		delete(f.builders, b.Name)
 		return true
 	})

@@ -109,7 +109,7 @@ func (p *Placer) book(s *Step, o Options) *Booking {
 			cost += time.Minute
 		}
 		if s.bulky() {
-			cost += time.Minute * time.Duration(b.bulkyPerCore())
+			cost += time.Minute*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)
 		}
 		if best == nil || cost < bestCost {
 			best, bestCost = b, cost

@@ -20,6 +20,7 @@ type Builder struct {
 	Name               string
 	Slots, Used, Cores int
 
+	machine    *machine // or nil
 	bit        int
 	offered    uint64
 	load       int64 // the weight of its running steps

@@ -18,6 +18,8 @@ const (
 	partBytes = 512
 	// maxCandidates bounds the builders that are considered for holding single files.
 	maxCandidates = 32
+	// coldCandidates is how many are drawn for a bulky step, so that it finds a machine that has few others.
+	coldCandidates = 8
 	// maxLine bounds the steps that wait for one builder or another while slots are free elsewhere.
 	maxLine = 256
 	// fullCost is what a step is thought to lose on a builder whose other slots are all busy.
@@ -32,9 +34,13 @@ const (
 
 // A Placer is not safe for concurrent use.
 type Placer struct {
+	// Elsewhere is how many builders the other cells have. The caller keeps it current.
+	Elsewhere int
+
 	now      time.Duration
 	parts    *memo.Table[*part]
 	builders int
+	machines map[uint64]*machine
 	rate     float64 // of a builder that has not been measured
 	serial   uint64  // numbers choices and prefetches
 
@@ -44,7 +50,8 @@ type Placer struct {
 
 // New returns a Placer that knows of no builder.
 func New() *Placer {
-	return &Placer{parts: memo.New(maxParts*partBytes, func(*part) int64 { return partBytes }), rate: firstRate}
+	parts := memo.New(maxParts*partBytes, func(*part) int64 { return partBytes })
+	return &Placer{parts: parts, machines: map[uint64]*machine{}, rate: firstRate}
 }
 
 // Tick lets time pass.
@@ -56,6 +63,8 @@ type Options struct {
 	Suits, Fits func(*Builder) bool
 	// Emptiest is the builder with the most free slots, and Another is one more to consider. Each may be nil.
 	Emptiest, Another *Builder
+	// Any, if set, returns some builder, and another at each call. A bulky step considers several.
+	Any func() *Builder
 	// Risk, if set, is what the step is expected to lose in case a builder is slow. Proven are more to consider.
 	Risk   func(*Builder) time.Duration
 	Proven []*Builder
@@ -124,6 +133,9 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 		offer(s.directories.last)
 	}
 	offer(o.Another)
+	for i := 0; o.Any != nil && s.bulky() && i < coldCandidates; i++ {
+		offer(o.Any())
+	}
 	offered = 0
 	for i := 0; i < len(s.files) && offered < maxCandidates; i++ {
 		offer(s.files[i].last)
@@ -154,13 +166,24 @@ func (p *Placer) crowding(s *Step, b *Builder) time.Duration {
 	if !s.bulky() {
 		return lightCrowding * time.Duration(b.bulkyRuns/max(b.Cores, 1))
 	}
-	return p.timeToFetch(&Builder{}, s.large) * time.Duration(b.bulkyPerCore())
+	return p.timeToFetch(&Builder{}, s.large)*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)
+}
+
+// neighbourCost returns what a bulky step loses to those of the other builders on b's machine.
+func (p *Placer) neighbourCost(s *Step, b *Builder) time.Duration {
+	bulky, _ := p.neighbours(b)
+	return p.timeToFetch(&Builder{}, s.large) * time.Duration(bulky) / neighbourShare
 }
 
 // fetchCost counts missing bytes half as much again, since fetching also slows others. So
 // joining a builder that is at it already beats starting on another.
 func (p *Placer) fetchCost(s *Step, b *Builder) time.Duration {
-	return b.backlog(p.now) + p.timeToFetch(b, s.missing(b)*3/2)
+	missing := s.missing(b)
+	if missing >= heavyWeight { // it shares the machine's link with each neighbour for about half of the time
+		_, fetching := p.neighbours(b)
+		missing += missing * int64(fetching) / 2
+	}
+	return b.backlog(p.now) + p.timeToFetch(b, missing*3/2)
 }
 
 // timeToStage returns how long all of b's cores need for steps of that weight, whose inputs it has.

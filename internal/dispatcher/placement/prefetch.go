@@ -9,7 +9,8 @@ import (
 
 const (
 	// Heavy prefetches come dozens at a time, and would take all that the cache nodes can send. So only
-	// minFetchers builders are at one at once, or one in buildersPerFetcher. A turn ends after longestTurn.
+	// minFetchers builders are at one at once, or one in buildersPerFetcher. That goes by the whole farm, since all steps
+	// with one command come to one cell. A turn ends after longestTurn.
 	minFetchers, buildersPerFetcher = 4, 32
 	longestTurn                     = 10 * time.Second
 )
@@ -53,7 +54,8 @@ func (p *Placer) Due() (due []Prefetch) {
 	p.fetchers = slices.DeleteFunc(p.fetchers, func(b *Builder) bool {
 		return len(b.prefetches) == 0 || p.now-b.prefetches[0].sent > longestTurn
 	})
-	for ; len(p.inLine) > 0 && len(p.fetchers) < max(minFetchers, p.builders/buildersPerFetcher); p.inLine = p.inLine[1:] {
+	most := max(minFetchers, (p.builders+p.Elsewhere)/buildersPerFetcher)
+	for ; len(p.inLine) > 0 && len(p.fetchers) < most; p.inLine = p.inLine[1:] {
 		p.send(p.inLine[0])
 		p.fetchers = append(p.fetchers, p.inLine[0])
 	}
