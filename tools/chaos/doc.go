@@ -12,7 +12,7 @@
 //
 // A new cluster has as many cells as QUARRY_CELLS says, until a fault divides it anew.
 //
-// With faults of links, give --retention 2m or more. A user who is cut off for longer than the retention time finds builds
+// With faults of links, give --retention 2m or more, and so for --retain. A user who is cut off for longer finds builds
 // forgotten and random outputs collected, and the judge would report that.
 //
 // With --seaweedfs, give --retention 1m or more. That server can take seconds to renew a blob, and builds rightly fail

@@ -30,6 +30,7 @@ type load struct {
 	probers   int            // further clients, which only probe
 	pause     time.Duration  // the mean rest between one client's scenarios
 	retention time.Duration  // 0 if nothing will be collected
+	retain    time.Duration  // that some builds ask for, or 0
 	bucket    *faults.Bucket // if there is one to damage
 
 	later func(time.Duration, func() error) // acts at a later time, unless the load has ended
@@ -131,6 +132,9 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 	if l.retention > 0 {
 		age(&job, rng)
 	}
+	if l.retain > 0 {
+		l.shorten(s, &job, rng)
+	}
 
 	s.client.Reports = job.Shape == workload.Coin
 	submitted := time.Now()
@@ -163,7 +167,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 		return s.err
 	}
 	if l.retention > 0 && oneIn(2) {
-		l.revisit(s, build.ID, submitted, rng)
+		l.revisit(s, job, build.ID, submitted, rng)
 	}
 	steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, build.ID))
 	if len(steps) > 0 {
@@ -177,7 +181,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 		}
 	}
 	if build.State == record.Succeeded && job.Shape != workload.Coin && oneIn(5) {
-		job.Check, job.Detach, job.Key = true, false, fmt.Sprint(l.run, "-check-", n)
+		job.Check, job.Detach, job.Key, job.Retain = true, false, fmt.Sprint(l.run, "-check-", n), 0
 		if s.submit(job).State == record.Failed {
 			s.ask(record.OpConflicts, "")
 		}

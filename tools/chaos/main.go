@@ -142,6 +142,7 @@ func loadFlags(f *pflag.FlagSet, s *settings) {
 	f.Uint64Var(&s.seed, "seed", 1, "for the choice of builds and faults")
 	f.DurationVar(&s.duration, "duration", time.Minute, "how long to start new work")
 	f.DurationVar(&s.pause, "pause", 100*time.Millisecond, "a client's mean rest between builds")
+	f.DurationVar(&s.retain, "retain", 0, "the time, below --retention, for which some builds ask to be kept")
 	// Finds runs that were recorded though a builder held them up. Off, since a machine that is overloaded can make a
 	// step's limit pass by itself. Turn it on after a change to what steps wait for. See journal/held-up-runs.md.
 	f.IntVar(&s.probers, "probers", 0, "further clients, whose steps pass over time limits of their own")

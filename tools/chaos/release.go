@@ -30,9 +30,13 @@ func (r *release) revisit(ctx context.Context) error {
 	if e := s.send(rooted); r.image == "" && e.Op == record.OpBuild && e.Exit == 0 {
 		r.image = r.pin(s, "image", e.Job.Reference)
 	}
+	toPin := job(workload.Witness, r.visits)
+	if s.client.Program == r.programs[len(r.programs)-1] {
+		toPin.Retain = r.retain // so that only the pin keeps it
+	}
 	if r.build != "" {
 		s.fetchAll(r.build)
-	} else if built := s.submit(job(workload.Witness, r.visits)); built.State == record.Succeeded {
+	} else if built := s.submit(toPin); built.State == record.Succeeded {
 		r.build = r.pin(s, "build", built.ID)
 	}
 	s.ask(record.OpPins, "")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -24,12 +25,22 @@ func age(job *workload.Job, rng *rand.Rand) {
 	}
 }
 
+// shorten has a third of the jobs that can be made again ask to be kept for less time. Their neighbours share steps
+// with them, and must keep those for the whole time. Such a job has no key, which would soon name another build.
+func (l *load) shorten(s session, job *workload.Job, rng *rand.Rand) {
+	repeatable := job.Shape == workload.Tree || job.Shape == workload.Bulk || job.Shape == workload.Observed
+	if repeatable && !job.Detach && s.client.Program == l.programs[len(l.programs)-1] && rng.IntN(3) == 0 {
+		job.Retain, job.Key = l.retain, ""
+	}
+}
+
 // revisit fetches all of a build again near the end of its retention time. Now and
 // then it comes long after, to show that something is collected.
-func (l *load) revisit(s session, id string, submitted time.Time, rng *rand.Rand) {
-	wait := l.retention * 9 / 10
+func (l *load) revisit(s session, job workload.Job, id string, submitted time.Time, rng *rand.Rand) {
+	kept := cmp.Or(job.Retain, l.retention)
+	wait := kept * 9 / 10
 	if rng.IntN(10) == 0 {
-		wait = l.retention * 2
+		wait = kept + l.retention
 	}
 	l.later(wait-time.Since(submitted), func() error {
 		s.client.Site = l.client.Site

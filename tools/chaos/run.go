@@ -32,6 +32,7 @@ type settings struct {
 	clients  int
 	probers  int
 	pause    time.Duration
+	retain   time.Duration
 	clocks   audit.Clocks
 
 	shape                         faults.Shape
@@ -126,6 +127,7 @@ func (s settings) newLoad(client record.Client, sites ...record.Site) *load {
 	return &load{
 		client: client, sites: sites, programs: []string{s.program, cmp.Or(s.next, s.program)},
 		seed: s.seed, clients: s.clients, probers: s.probers, pause: s.pause, retention: s.clocks.Retention,
+		retain: s.retain,
 	}
 }
 
@@ -168,6 +170,9 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 	}
 	if s.shape.SeaweedFS != "" && (s.loopback || s.clocks.Retention == 0) {
 		return nil, errors.New("--seaweedfs needs a private network and a short --retention")
+	}
+	if s.retain > s.clocks.Retention {
+		return nil, errors.New("--retain needs a --retention that is no shorter")
 	}
 	if s.loopback && (s.shape.Lifetime > 0 || s.nonVoters > 0) {
 		return nil, errors.New("a cluster on loopback takes neither --lifetime nor --non-voters")

@@ -96,6 +96,24 @@ func TestRulesOnPinsAndStoredContent(t *testing.T) {
 	)
 }
 
+func TestABriefBuildShortensOnlyItsOwnTime(t *testing.T) {
+	lost := func(second float64, op record.Op, subject string, exit int) record.Event {
+		return during(second, second, record.Event{Op: op, Subject: subject, Exit: exit, Args: []string{"lost"}})
+	}
+	brief := workload.Job{Retain: 10 * time.Second}
+	expectCaught(t, Clocks{Retention: time.Minute}, func() events {
+		return events{
+			during(0, 1, built("brief", brief, "")), during(0, 1, built("one", workload.Job{}, "")),
+			lost(11, record.OpWait, "brief", record.ExitUsage), lost(11, record.OpCat, "brief", record.ExitFailed),
+		}
+	},
+		forgery{"wait lost", adding(lost(9, record.OpWait, "brief", record.ExitUsage))},
+		forgery{"cat lost", adding(lost(9, record.OpCat, "brief", record.ExitFailed))},
+		forgery{"cat lost", adding(listed(`{"outputs": {"shared": {"digest": "brief"}}}`))},
+		forgery{"cat lost", adding(during(2, 3, record.Event{Op: record.OpPin, Subject: "brief", Args: []string{"a"}}))},
+	)
+}
+
 func TestOnlyTwentyNoticesExcuseTheLimitOfHandBacks(t *testing.T) {
 	const blamed = "failed with {Name:limit_exceeded"
 	expectCaught(t, Clocks{}, func() events {

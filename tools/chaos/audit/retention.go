@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,12 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
+
+// keptFrom returns when a build that is kept for the whole retention time would have been submitted, to be kept until
+// the same moment as b.
+func (b *build) keptFrom(retention time.Duration) time.Time {
+	return b.submitted.Add(cmp.Or(b.job.Retain, retention) - retention)
+}
 
 // replayWithin is replay without the questions that found a build or content gone when it may have been.
 // The promise runs from a build's end, which only the cluster knows, so it is counted from the submission.
@@ -32,8 +39,8 @@ func replayWithin(events []record.Event, retention time.Duration) *history {
 		}
 	}
 	for _, b := range h.builds {
-		use(b.id, b.submitted, slices.Collect(maps.Keys(b.promised()))...)
-		useImage(b.job, b.submitted)
+		use(b.id, b.keptFrom(retention), slices.Collect(maps.Keys(b.promised()))...)
+		useImage(b.job, b.keptFrom(retention))
 	}
 	for _, call := range h.calls {
 		for _, file := range call.Files {
@@ -60,7 +67,7 @@ func replayWithin(events []record.Event, retention time.Duration) *history {
 	}))
 	h.gone, h.horizon = len(events)-len(h.events), last.Add(-retention)
 	for _, b := range h.builds {
-		b.lapsed = b.submitted.Before(h.horizon) &&
+		b.lapsed = b.keptFrom(retention).Before(h.horizon) &&
 			!slices.ContainsFunc(h.pinsOf(b.id), func(p *pin) bool { return p.released.IsZero() })
 	}
 	return h

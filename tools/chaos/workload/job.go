@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -70,6 +71,8 @@ type Job struct {
 
 	Priority string `json:"priority,omitempty"`
 	Group    string `json:"group,omitempty"` // for --supersede
+
+	Retain time.Duration `json:"retain,omitempty"` // less than the cluster's retention time
 }
 
 // Flags are the job's arguments to quarry build.
@@ -89,6 +92,9 @@ func (j Job) Flags() []string {
 	}
 	if j.Group != "" {
 		flags = append(flags, "--supersede", j.Group)
+	}
+	if j.Retain > 0 {
+		flags = append(flags, "--retain", j.Retain.String())
 	}
 	if j.NoRetry {
 		flags = append(flags, "--no-retry")
