@@ -1,0 +1,118 @@
+package gobuild
+
+// This file asks the go command.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+)
+
+// goCommand is a go, with the directory and the further variables that it runs with.
+type goCommand struct {
+	program, dir string
+	env          []string
+}
+
+func (g goCommand) run(ctx context.Context, arguments ...string) (stdout, stderr []byte, err error) {
+	var out, complaints bytes.Buffer
+	command := exec.CommandContext(ctx, g.program, arguments...)
+	command.Dir, command.Stdout, command.Stderr = g.dir, &out, &complaints
+	command.Env = append(command.Environ(), g.env...)
+	if err := command.Run(); err != nil {
+		lines := slices.DeleteFunc(strings.SplitAfter(complaints.String(), "\n"), func(line string) bool { return strings.HasPrefix(line, "HASH") })
+		return nil, nil, fmt.Errorf("go %s: %w\n%s", arguments[0], err, strings.TrimSpace(strings.Join(lines, "")))
+	}
+	return out.Bytes(), complaints.Bytes(), nil
+}
+
+// settings returns what "go env" prints.
+func (g goCommand) settings(ctx context.Context, arguments ...string) (settings map[string]string, err error) {
+	text, _, err := g.run(ctx, append([]string{"env", "-json"}, arguments...)...)
+	if err == nil {
+		err = json.Unmarshal(text, &settings)
+	}
+	return settings, err
+}
+
+type loadError struct{ Pos, Err string }
+
+// A goPackage is what "go list" says of one.
+type goPackage struct {
+	ImportPath, Dir, Name, ForTest             string
+	Standard                                   bool
+	Match                                      []string
+	GoFiles, CgoFiles, SwigFiles, SwigCXXFiles []string
+	SFiles, TestGoFiles, XTestGoFiles                  []string
+	Module                                     *struct{ Dir string }
+	Error                                      *loadError
+	DepsErrors                                 []*loadError
+}
+
+func (g goCommand) list(ctx context.Context, arguments ...string) (packages []*goPackage, err error) {
+	const fields = "ImportPath,Dir,Name,ForTest,Standard,Match,GoFiles,CgoFiles,SwigFiles,SwigCXXFiles," +
+		"SFiles,TestGoFiles,XTestGoFiles,EmbedFiles,TestEmbedFiles,XTestEmbedFiles,Module,Error,DepsErrors"
+	text, _, err := g.run(ctx, append([]string{"list", "-e", "-json=" + fields, "-pgo=off", "-buildvcs=false"}, arguments...)...)
+	for decoder := json.NewDecoder(bytes.NewReader(text)); err == nil && decoder.More(); {
+		packages = append(packages, new(goPackage))
+		err = decoder.Decode(packages[len(packages)-1])
+	}
+	return packages, err
+}
+
+func (p *goPackage) usesCgo() bool { return len(p.CgoFiles)+len(p.SwigFiles)+len(p.SwigCXXFiles) > 0 }
+func (p *goPackage) hasTests() bool { return len(p.TestGoFiles)+len(p.XTestGoFiles) > 0 }
+func (p *goPackage) hasProfile() bool { return p.Name == "main" && exists(path.Join(p.Dir, "default.pgo")) }
+func (p *goPackage) isProgram() bool { return p.Name == "main" && (len(p.GoFiles) > 0 || p.usesCgo()) }
+
+// isTestMain reports whether go has written its only file.
+func (p *goPackage) isTestMain() bool { return len(p.GoFiles) == 1 && path.IsAbs(p.GoFiles[0]) }
+
+// problem says why go cannot load the package, or is empty.
+func (p *goPackage) problem() (text string) {
+	for _, e := range append([]*loadError{p.Error}, p.DepsErrors...) {
+		if e != nil {
+			text += strings.TrimPrefix(e.Pos+": "+e.Err+"\n", ": ")
+		}
+	}
+	return text
+}
+
+// knownFlags change no more than what go tells the compiler, the linker, vet or a test. Some are known with only these values.
+var knownFlags = map[string][]string{
+	"asmflags": nil, "buildmode": {"default", "exe", "pie"}, "buildvcs": nil, "count": nil, "failfast": nil, "gcflags": nil,
+	"ldflags": nil, "mod": nil, "modcacherw": nil, "p": nil, "parallel": nil, "pgo": {"auto", "off"}, "race": nil, "run": nil,
+	"short": nil, "shuffle": nil, "skip": nil, "tags": nil, "timeout": nil, "trimpath": nil, "v": nil, "vet": nil,
+}
+
+// parseFlags reads a value of GOFLAGS.
+func parseFlags(text string) (map[string]string, error) {
+	words, err := shellquote.Split(text)
+	if err != nil {
+		return nil, fmt.Errorf("GOFLAGS: %w", err)
+	}
+	flags := map[string]string{}
+	for _, word := range words {
+		name, value, _ := strings.Cut(strings.TrimLeft(word, "-"), "=")
+		if !strings.HasPrefix(word, "-") {
+			return nil, fmt.Errorf("%s is no flag of go; write each as -flag or -flag=value", word)
+		} else if values, known := knownFlags[name]; !known || values != nil && !slices.Contains(values, value) {
+			return nil, fmt.Errorf("Quarry cannot build package by package with the flag %s; run go in a step of your own for that", word) //nolint:staticcheck // a name
+		}
+		flags[name] = value
+	}
+	return flags, nil
+}
+
+// quietTelemetry keeps go from starting a process that writes reports.
+func quietTelemetry() error {
+	return writeFile(path.Join(os.Getenv("HOME"), ".config/go/telemetry/mode"), []byte("off"))
+}

@@ -1,0 +1,227 @@
+package gobuild
+
+// This file has the second generator. It chooses what to build for each program and each package of tests.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// TestsOutput is the output that needs every test to pass.
+const TestsOutput = "tests"
+
+// ProgramOutput is the name under which the generated recipe offers the program in a directory of the project.
+// No import path has a colon, so no two programs share it.
+func ProgramOutput(dir string) string {
+	return strings.ReplaceAll(path.Join("program", dir), "/", ":")
+}
+
+type planner struct {
+	Options
+	recipe   *Recipe
+	goTool   goCommand
+	settings map[string]string
+	packages map[string]*goPackage // by import path; those that are compiled again for a test too
+	script   *script               // of the programs, and then of the tests
+	purpose  string                // ends the names of its steps
+	archives map[string]*archive   // by the ID of the action
+	vets     map[*action]string    // references to their directories of outputs
+	err      error                 // the first
+}
+
+// Plan writes a recipe that offers each program, and the tests.
+func Plan(ctx context.Context, o Options) error {
+	p := planner{Options: o, recipe: newRecipe(), archives: map[string]*archive{}, vets: map[*action]string{}}
+	defer os.RemoveAll(projectInput) // or it would be among the outputs
+	roots, err := p.load(ctx)
+	if err != nil {
+		return err
+	}
+	programs := slices.DeleteFunc(slices.Clone(roots), func(root *goPackage) bool { return !root.isProgram() })
+	if err := p.ask(ctx, programs, (*goPackage).problem, "build", "-trimpath", "-buildvcs=false", "-o", os.DevNull); err != nil {
+		return err
+	}
+	for _, program := range programs {
+		dir, _ := filepath.Rel(p.goTool.dir, program.Dir) // both are absolute
+		p.recipe.Outputs[ProgramOutput(dir)] = p.program(program) + "/" + programOut
+	}
+	if err := p.ask(ctx, roots, p.testProblem, "test", "-count="+p.count()); err != nil {
+		return err
+	}
+	p.purpose = " for tests"
+	var verdicts []string
+	for _, root := range roots {
+		verdicts = append(verdicts, p.tests(root)...)
+	}
+	if !slices.ContainsFunc(roots, (*goPackage).hasTests) {
+		verdicts = append(verdicts, p.failure("no tests", "the project has no test"))
+	}
+	for i := range verdicts {
+		verdicts[i] += "/" + passedOut
+	}
+	p.recipe.Outputs[TestsOutput] = p.recipe.add(TestsOutput, &recipeStep{Inputs: map[string]any{".": verdicts}}) + "^out"
+	return cmp.Or(p.err, writeJSON(recipeFile, p.recipe))
+}
+
+// load returns the packages of the project itself.
+func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
+	if err := cmp.Or(layOutOutline(), quietTelemetry()); err != nil {
+		return nil, err
+	}
+	p.goTool = goCommand{path.Join(os.Getenv("GOROOT"), "bin/go"), path.Join(top, projectInput, p.Dir), goEnvironment()}
+	const remedy = "run \"quarry init --upload-go\" for a new recipe"
+	if !exists(p.goTool.program) {
+		return nil, fmt.Errorf("the builders have no %s; %s", p.goTool.program, remedy)
+	}
+	if p.settings, err = p.goTool.settings(ctx); err != nil {
+		return nil, fmt.Errorf("%w\nIf the project now needs another Go than %s, %s", err, p.Version, remedy)
+	} else if p.settings["GOVERSION"] != p.Version {
+		return nil, fmt.Errorf("the recipe is for %s, but the builders have %s; %s", p.Version, p.settings["GOVERSION"], remedy)
+	}
+	found, err := p.readModules(projectInput)
+	if err != nil {
+		return nil, err
+	}
+	all, err := p.goTool.list(ctx, append([]string{"-deps", "-test"}, found.patterns(p.goTool.dir)...)...)
+	p.packages = map[string]*goPackage{}
+	for _, one := range all {
+		importPath, _, _ := strings.Cut(one.ImportPath, " ")
+		if one.ForTest == "" && len(one.Match) > 0 {
+			roots = append(roots, one)
+		}
+		if one.ForTest == "" || p.packages[importPath] == nil {
+			p.packages[importPath] = one
+		}
+	}
+	return roots, err
+}
+
+// goEnvironment is what go and its tools get in every step, beside the defaults of steps.
+func goEnvironment() (env []string) {
+	for _, name := range recorded {
+		if value, ok := os.LookupEnv(name); ok {
+			env = append(env, name+"="+value)
+		}
+	}
+	goroot := os.Getenv("GOROOT")
+	return append(env, "GOROOT="+goroot, "PATH="+goroot+"/bin:"+os.Getenv("PATH"),
+		"GOMODCACHE="+top+modulesInput, "GOCACHE="+goCacheDir, "GOPROXY=off", "GOSUMDB=off")
+}
+
+// count is given to "go test", which then does not have each test list the files that it opens.
+func (p *planner) count() string {
+	flags, _ := parseFlags(os.Getenv("GOFLAGS")) // the survey has refused bad ones
+	return cmp.Or(flags["count"], "1")
+}
+
+func (p *planner) testProblem(root *goPackage) string {
+	if main := p.packages[root.ImportPath+".test"]; main != nil {
+		return cmp.Or(root.problem(), main.problem())
+	}
+	return root.problem()
+}
+
+// ask reads what go would run for those of the packages that it can load. With any other, it would print nothing.
+func (p *planner) ask(ctx context.Context, packages []*goPackage, problem func(*goPackage) string, arguments ...string) error {
+	var sound []string
+	for _, one := range packages {
+		if problem(one) == "" {
+			sound = append(sound, one.ImportPath)
+		}
+	}
+	var text []byte
+	var err error
+	if len(sound) > 0 {
+		tool := p.goTool
+		tool.env = append(slices.Clone(tool.env), "GODEBUG=gocachehash=1,goindex=0", "GOMAXPROCS=4")
+		if _, text, err = tool.run(ctx, slices.Concat(arguments, []string{"-n", "-pgo=off"}, sound)...); err != nil {
+			return err
+		}
+	}
+	p.script, err = parseScript(string(text), p.settings["GOTOOLDIR"], p.goTool.dir)
+	return err
+}
+
+// find returns the action of that kind for a package as it is outside any test, or nil.
+func (p *planner) find(k kind, importPath string) *action {
+	for _, a := range p.script.actions {
+		if a.kind == k && a.importPath == importPath && (k == linking || !p.archive(a).isForTest) {
+			return a
+		}
+	}
+	return nil
+}
+
+// program returns the reference to the outputs of the step that links one.
+func (p *planner) program(root *goPackage) string {
+	name := "link " + root.ImportPath
+	link := p.find(linking, root.ImportPath)
+	switch {
+	case link == nil:
+		return p.failure(name, cmp.Or(root.problem(), "go would not link it"))
+	case root.hasProfile(): // every package is compiled anew with it
+		return p.leaveToGo(name, nil, "build", "-trimpath", "-buildvcs=false", "-o", outDir+programOut, root.ImportPath)
+	case p.settings["GOOS"] != "linux":
+		return p.leaveToGo(name, p.imports(link), "build", "-trimpath", "-buildvcs=false", "-o", outDir+programOut, root.ImportPath)
+	}
+	d := p.draftOf(link)
+	d.Commands = append(d.Commands, command{Verb: moveVerb, Args: []string{d.rewrite(link.flag("-o")), outDir + programOut}})
+	return d.add(name)
+}
+
+// tests returns the references to the outputs of all steps that make up the verdict of "go test" on a package.
+func (p *planner) tests(root *goPackage) (verdicts []string) {
+	name := "test " + root.ImportPath
+	last := p.find(linking, root.ImportPath+".test")
+	if !root.hasTests() {
+		last = p.find(compiling, root.ImportPath)
+	}
+	if last == nil {
+		return []string{p.failure(name, cmp.Or(p.testProblem(root), "go would not build it"))}
+	}
+	imports := p.imports(last)
+	switch {
+	case root.hasProfile() && root.hasTests():
+		return []string{p.leaveToGo(name, nil, "test", "-count="+p.count(), root.ImportPath)}
+	case root.usesCgo() || slices.ContainsFunc(imports, func(a *archive) bool { return a.outputs == "" }):
+		return []string{p.leaveToGo(name, imports, "test", "-count="+p.count(), root.ImportPath)}
+	case root.hasTests():
+		d := p.draftOf(last)
+		d.seeEverything()
+		d.Commands[len(d.Commands)-1].Dir = root.Dir
+		verdicts = append(verdicts, d.add(name))
+	default:
+		verdicts = append(verdicts, p.archive(last).outputs)
+	}
+	for _, a := range p.script.actions {
+		if a.kind == vetting && a.vet.Dir == root.Dir && !a.vet.VetxOnly {
+			verdicts = append(verdicts, p.vet(a))
+		}
+	}
+	return verdicts
+}
+
+func (p *planner) failure(name, message string) string {
+	d := p.newDraft()
+	d.Commands = []command{{Verb: failVerb, Args: []string{strings.TrimSpace(message)}}}
+	return d.add(name)
+}
+
+// leaveToGo adds a step in which go itself does what the given archives leave to do.
+func (p *planner) leaveToGo(name string, imports []*archive, arguments ...string) string {
+	d := p.newDraft()
+	d.seeEverything()
+	d.seed(imports)
+	d.Commands = append(d.Commands, command{Verb: runVerb, Dir: p.goTool.dir, Args: append([]string{p.goTool.program}, arguments...)})
+	return d.add(name)
+}
+
+func (p *planner) fail(format string, arguments ...any) {
+	p.err = cmp.Or(p.err, fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,281 @@
+package gobuild
+
+// This file makes a step of an action.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// An archive is a compiled package.
+type archive struct {
+	name      string // among the inputs of steps, where no two have one import path
+	imports   []*archive
+	isForTest bool   // it has files of a test, or imports a package that does
+	outputs   string // the reference to the directory of its step; empty if only "go test" can build it
+}
+
+// A draft is a step with its task, before the recipe has it.
+type draft struct {
+	task
+	planner *planner
+	step    *recipeStep
+	action  *action
+}
+
+var (
+	fileLine   = regexp.MustCompile(`^(file (.+) )[\w-]*\n$`)
+	importLine = regexp.MustCompile(`^(import \S+ |packagefile \S+=|packagemain )([\w-]{20})(?:/[\w-]{20})?\n$`)
+	workPath   = regexp.MustCompile(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
+)
+
+// imports returns the archives that go hashes for an action. For a link, those are all of the program.
+func (p *planner) imports(a *action) (imports []*archive) {
+	for _, line := range a.lines {
+		if match := importLine.FindStringSubmatch(line); match != nil {
+			imports = append(imports, p.archive(p.script.byID[match[2]]))
+		}
+	}
+	return imports
+}
+
+// archive adds the step of a compile, and of all that it needs, unless the recipe has them.
+func (p *planner) archive(a *action) *archive {
+	if a == nil || p.packages[a.importPath] == nil {
+		p.fail("go would use a package that it does not compile or list")
+		return &archive{}
+	} else if known := p.archives[a.id]; known != nil {
+		return known
+	}
+	source := p.packages[a.importPath]
+	made := &archive{name: spell(sha256.Sum256([]byte(a.importPath))), imports: p.imports(a)}
+	p.archives[a.id] = made
+	made.isForTest = slices.ContainsFunc(a.lines, func(line string) bool { return strings.Contains(line, "_test.go ") }) ||
+		slices.ContainsFunc(made.imports, func(other *archive) bool { return other.isForTest })
+	if made.isForTest && source.usesCgo() || slices.ContainsFunc(made.imports, func(other *archive) bool { return other.outputs == "" }) {
+		return made
+	}
+	var d *draft
+	if source.usesCgo() {
+		d = p.cgo(a, made.imports)
+	} else {
+		d = p.draftOf(a)
+	}
+	d.Commands = append(d.Commands, command{Verb: offerVerb, Args: []string{a.flag("-p")}})
+	made.outputs = d.add("compile " + a.importPath + p.purpose)
+	return made
+}
+
+// cgo leaves a package to go, which tries the flags of the C compiler before it chooses any.
+func (p *planner) cgo(a *action, imports []*archive) *draft {
+	d := p.newDraft()
+	export := command{Verb: exportVerb, Dir: p.goTool.dir, Args: []string{
+		p.goTool.program, "list", "-export", "-f={{.Export}}", "-pgo=off", "-buildvcs=false",
+	}}
+	if p.purpose == "" {
+		export.Args = append(export.Args, "-trimpath")
+	}
+	if export.Args = append(export.Args, a.importPath); p.packages[a.importPath].Standard { // all projects share it
+		export.Dir, export.Env = top, []string{"GO111MODULE=off"}
+		d.take(p.settings["GOROOT"])
+	} else {
+		d.seeEverything()
+	}
+	d.hash(a)
+	d.seed(imports)
+	d.Commands = append(d.Commands, export)
+	return d
+}
+
+// vet adds the step of such an action, and of all that it needs, and returns the reference to its outputs.
+func (p *planner) vet(a *action) string {
+	if known := p.vets[a]; known != "" {
+		return known
+	}
+	d := p.draftOf(a)
+	for _, file := range slices.Concat(a.vet.GoFiles, a.vet.NonGoFiles, a.vet.IgnoredFiles) {
+		d.take(file)
+	}
+	facts := map[string]string{}
+	for importPath, file := range a.vet.PackageFile {
+		objdir := path.Dir(file) + "/"
+		if other := p.script.byObjdir[actionKey{vetting, objdir}]; other != nil && !p.packages[importPath].usesCgo() {
+			facts[importPath] = d.takeOutput(p.vet(other), factsOut, p.archive(p.script.byObjdir[actionKey{compiling, objdir}]))
+		}
+	}
+	// go names the facts only of actions that have really run.
+	write, run := d.Commands[0], d.Commands[1]
+	var config map[string]any
+	_ = json.Unmarshal([]byte(write.Args[1]), &config) // it has been read before
+	config["PackageVetx"], config["VetxOutput"] = facts, outDir+factsOut
+	text, _ := json.Marshal(config) // it came from JSON
+	if write.Args[1] = string(text); a.vet.VetxOnly {
+		run.Verb = tryVerb
+	}
+	d.Commands = []command{write, {Verb: writeVerb, Args: []string{outDir + factsOut, ""}}, run}
+	p.vets[a] = d.add("vet " + a.vet.ImportPath)
+	return p.vets[a]
+}
+
+func (p *planner) newDraft() *draft {
+	return &draft{task: task{Env: goEnvironment()}, planner: p, step: p.newStep("perform")}
+}
+
+// draftOf returns a step that runs the commands of an action.
+func (p *planner) draftOf(a *action) *draft {
+	d := p.newDraft()
+	if d.action = a; a.foreign != "" {
+		p.fail("go would run a command that Quarry does not know: %s", a.foreign)
+	}
+	d.take(p.settings["GOROOT"] + "/pkg")
+	if a.kind == compiling {
+		d.takeSources(p.packages[a.importPath])
+	}
+	if a.kind != vetting {
+		d.hash(a)
+	}
+	for _, c := range a.commands {
+		c.Args = slices.Clone(c.Args)
+		for i := range c.Args {
+			c.Args[i] = d.rewrite(c.Args[i])
+		}
+		if within(c.Dir, top+projectInput) && !slices.Contains(d.Dirs, c.Dir) { // it may hold none of the inputs
+			d.Dirs = append(d.Dirs, c.Dir)
+		}
+		d.Commands = append(d.Commands, c)
+	}
+	return d
+}
+
+// takeSources takes what a compile needs beside the files that go hashes.
+func (d *draft) takeSources(source *goPackage) {
+	switch {
+	case source.isTestMain():
+		text, err := os.ReadFile(source.GoFiles[0])
+		d.planner.err = cmp.Or(d.planner.err, err)
+		d.Commands = append(d.Commands, command{Verb: writeVerb, Args: []string{workDir + testMainFile, string(text)}})
+	case len(source.SFiles) == 0: // assembly may include any file
+	case within(source.Dir, top+projectInput):
+		d.seeEverything()
+	case source.Standard:
+		d.take(d.planner.settings["GOROOT"] + "/src")
+	default:
+		d.take(source.Module.Dir)
+	}
+}
+
+const testMainFile = "_testmain.go"
+
+// hash gives the task the text that go hashes for an action, and the step each file and archive in it.
+func (d *draft) hash(a *action) {
+	p, text := d.planner, ""
+	for _, line := range a.lines {
+		var part hashPart
+		if match := fileLine.FindStringSubmatch(line); match != nil && match[2] != testMainFile {
+			part = hashPart{Text: text + match[1], File: path.Join(p.packages[a.importPath].Dir, match[2])}
+			d.take(part.File)
+		} else if match := importLine.FindStringSubmatch(line); match != nil {
+			part = hashPart{Text: text + match[1], Archive: d.takeArchive(p.script.byID[match[2]])}
+			if match[1] == "packagemain " {
+				part.Archive, part.Main = "", part.Archive
+			}
+		} else {
+			text += line
+			continue
+		}
+		d.Hash, text = append(d.Hash, part), "\n"
+	}
+	d.Hash = append(d.Hash, hashPart{Text: text})
+}
+
+// rewrite puts the paths of the step for those in $WORK, whose numbers change with the rest of the project.
+func (d *draft) rewrite(text string) string {
+	if !strings.Contains(text, "$WORK") {
+		return text
+	}
+	return workPath.ReplaceAllStringFunc(text, func(name string) string {
+		objdir, isArchive := strings.CutSuffix(name, "_pkg_.a")
+		if isArchive && (objdir != d.action.objdir || d.action.kind != compiling) {
+			return d.takeArchive(d.planner.script.byObjdir[actionKey{compiling, objdir}])
+		} else if rest, ok := strings.CutPrefix(name, path.Clean(d.action.objdir)); ok {
+			return path.Clean(workDir) + rest
+		}
+		d.planner.fail("go would use %s in the action of %s", name, d.action.objdir)
+		return name
+	})
+}
+
+func (d *draft) takeArchive(a *action) string {
+	made := d.planner.archive(a)
+	return d.takeOutput(made.outputs, archiveOut, made)
+}
+
+// takeOutput returns the path at which the step has one of the outputs for a package.
+func (d *draft) takeOutput(outputs, name string, of *archive) string {
+	d.step.Inputs[name+"/"+of.name] = outputs + "/" + name
+	return top + name + "/" + of.name
+}
+
+// seed has the task fill the cache of go with these archives, and all that they import.
+func (d *draft) seed(imports []*archive) {
+	seen := map[*archive]bool{}
+	for queue := slices.Clone(imports); len(queue) > 0; queue = queue[1:] {
+		if next := queue[0]; !seen[next] {
+			seen[next], queue = true, append(queue, next.imports...)
+			if !next.isForTest {
+				d.takeOutput(next.outputs, archiveOut, next)
+				d.takeOutput(next.outputs, actionOut, next)
+			}
+		}
+	}
+	d.Commands = append(d.Commands, command{Verb: seedVerb})
+}
+
+// take gives the step a file or directory at the path that it has here, unless that is part of the system.
+func (d *draft) take(name string) {
+	input, ok := strings.CutPrefix(name, top)
+	for above := path.Dir(input); ok && above != "."; above = path.Dir(above) {
+		ok = d.step.Inputs[above] == nil
+	}
+	if !ok {
+		return
+	}
+	source := input
+	if within(input, projectInput) { // a reference passes through no link
+		resolved, err := filepath.EvalSymlinks(name)
+		if err != nil || !within(resolved, top+projectInput) {
+			d.planner.fail("%s leads out of the project", strings.TrimPrefix(input, projectInput+"/"))
+		}
+		source = sourcesInput + strings.TrimPrefix(resolved, top+projectInput)
+	}
+	d.step.Inputs[input] = local(source)
+}
+
+// seeEverything makes it a workspace step with all sources, which depends only on those that it looks at.
+func (d *draft) seeEverything() {
+	d.step.Workspace = &struct{}{}
+	for _, dir := range []string{top + projectInput, top + modulesInput, d.planner.settings["GOROOT"]} {
+		d.take(dir)
+	}
+}
+
+// add returns the reference to the outDir of the step.
+func (d *draft) add(name string) string {
+	file := "tasks/" + strconv.Itoa(len(d.planner.recipe.Steps))
+	d.planner.err = cmp.Or(d.planner.err, writeJSON(file, d.task))
+	d.step.Inputs[taskInput] = local(file)
+	name = d.planner.recipe.add(name, d.step)
+	if d.step.Workspace != nil {
+		return name + "^out/" + path.Base(outDir)
+	}
+	d.step.Outputs = map[string]string{"out": path.Base(outDir)}
+	return name + "^out"
+}

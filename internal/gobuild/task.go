@@ -1,0 +1,215 @@
+package gobuild
+
+// This file carries out a task, in its step.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/cache"
+)
+
+const (
+	workDir    = "/tmp/go-build/" // stands for the objdir of the action
+	goCacheDir = "/tmp/go-cache"
+	buildIDGap = "$BUILDID"
+
+	// What a task leaves in outDir. Steps have the first three, of other packages, in directories of the same names.
+	outDir     = top + "out/"
+	archiveOut = "archive"
+	actionOut  = "action" // the hash under which go would cache the archive
+	factsOut   = "facts"  // what vet has learned, for the packages that import this one
+	programOut = "program"
+	passedOut  = "passed" // an empty directory
+)
+
+// A task is what one step does.
+type task struct {
+	Env      []string
+	Hash     []hashPart `json:",omitempty"` // the text that go hashes to identify the action
+	Dirs     []string   `json:",omitempty"` // to make first
+	Commands []command
+}
+
+// A hashPart is some text, and then a gap, which at most one of the other fields fills.
+type hashPart struct {
+	Text    string
+	File    string `json:",omitempty"` // with the hash of this file
+	Archive string `json:",omitempty"` // with the hash of its content
+	Main    string `json:",omitempty"` // with the whole build ID of this archive
+}
+
+type verb string
+
+// The verbs of commands, with their arguments.
+const (
+	writeVerb  verb = "write"  // file, text
+	copyVerb   verb = "copy"   // from, to
+	moveVerb   verb = "move"   // from, to
+	packVerb   verb = "pack"   // archive, file...
+	stampVerb  verb = "stamp"  // file: completes its build ID
+	runVerb    verb = "run"    // program, argument...
+	tryVerb    verb = "try"    // likewise, but it may fail
+	testVerb   verb = "test"   // likewise, with no word on the failure but its own
+	seedVerb   verb = "seed"   // puts the archives of this step in the cache of go
+	exportVerb verb = "export" // go, argument...: takes the archive whose path it prints
+	offerVerb  verb = "offer"  // name of the package: hands on the archive
+	failVerb   verb = "fail"   // message
+)
+
+type command struct {
+	Verb verb
+	Dir  string   `json:",omitempty"`
+	Env  []string `json:",omitempty"`
+	Args []string `json:",omitempty"`
+}
+
+type performance struct {
+	task
+	action  [sha256.Size]byte
+	buildID string // as the tool is to write it
+}
+
+// Perform carries out the task of this step.
+func Perform() error {
+	var p performance
+	err := readJSON(taskInput, &p.task)
+	for _, dir := range append(p.Dirs, workDir+"exe", outDir) {
+		err = cmp.Or(err, os.MkdirAll(dir, 0o777))
+	}
+	if err := cmp.Or(err, p.identify()); err != nil {
+		return err
+	}
+	for _, c := range p.Commands {
+		if err := p.do(c); err != nil {
+			return err
+		}
+	}
+	return os.Mkdir(outDir+passedOut, 0o777)
+}
+
+func (p *performance) identify() error {
+	hash, middle := sha256.New(), "/"
+	for _, part := range p.Hash {
+		var gap string
+		var err error
+		switch {
+		case part.File != "":
+			var data []byte
+			data, err = os.ReadFile(part.File)
+			gap = spell(sha256.Sum256(data))
+		case part.Archive != "":
+			gap, err = readBuildID(part.Archive)
+			gap = path.Base(gap)
+		case part.Main != "":
+			gap, err = readBuildID(part.Main)
+			middle = "/" + gap + "/"
+		}
+		if err != nil {
+			return err
+		}
+		hash.Write([]byte(part.Text + gap))
+	}
+	hash.Sum(p.action[:0])
+	p.buildID = spell(p.action) + middle + spell(p.action)
+	return nil
+}
+
+func (p *performance) do(c command) error {
+	switch c.Verb {
+	case writeVerb:
+		return writeFile(c.Args[0], []byte(c.Args[1]))
+	case copyVerb:
+		return rewrite(c.Args[0], c.Args[1], 0o666, bytes.Clone)
+	case moveVerb:
+		return rewrite(c.Args[0], c.Args[1], 0o777, bytes.Clone)
+	case packVerb:
+		return pack(c.Args[0], c.Args[1:])
+	case stampVerb:
+		return rewrite(c.Args[0], c.Args[0], 0o666, func(data []byte) []byte { return stamp(data, p.buildID) })
+	case runVerb, testVerb:
+		if err := p.process(c).Run(); err != nil {
+			return fmt.Errorf("%s: %w", path.Base(c.Args[0]), err)
+		}
+		return nil
+	case tryVerb:
+		_ = p.process(c).Run() // go ignores how vet fares with a package that is only imported
+		return nil
+	case seedVerb:
+		return cmp.Or(quietTelemetry(), seedCache())
+	case exportVerb:
+		return p.export(c)
+	case offerVerb:
+		change := forgetAction
+		if c.Args[0] == "main" { // the build ID of its program holds its own
+			change = bytes.Clone
+		}
+		return cmp.Or(rewrite(workDir+"_pkg_.a", outDir+archiveOut, 0o666, change), writeFile(outDir+actionOut, p.action[:]))
+	}
+	return errors.New(c.Args[0])
+}
+
+func rewrite(from, to string, mode os.FileMode, change func([]byte) []byte) error {
+	data, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, change(data), mode)
+}
+
+func (p *performance) process(c command) *exec.Cmd {
+	for i := range c.Args {
+		c.Args[i] = strings.Replace(c.Args[i], buildIDGap, p.buildID, 1)
+	}
+	process := exec.Command(c.Args[0], c.Args[1:]...) // with no context: at a timeout, every process of a step gets the signal
+	process.Dir, process.Stdout, process.Stderr = c.Dir, os.Stdout, os.Stdout
+	process.Env = append(append(process.Environ(), p.Env...), c.Env...)
+	return process
+}
+
+// seedCache spares go the compiles that other steps have done. It looks each up by its own hash, so none can be stale.
+func seedCache() error {
+	if err := os.Mkdir(goCacheDir, 0o777); err != nil {
+		return err
+	}
+	goCache, err := cache.Open(goCacheDir)
+	if err != nil {
+		return err
+	}
+	actions, _ := filepath.Glob(actionOut + "/*") // the pattern is valid
+	for _, file := range actions {
+		action, noAction := os.ReadFile(file)
+		archive, noArchive := os.ReadFile(path.Join(archiveOut, path.Base(file)))
+		if err := cmp.Or(noAction, noArchive); err != nil {
+			return err
+		} else if _, _, err := goCache.PutNoVerify(cache.ActionID(action), bytes.NewReader(archive)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *performance) export(c command) error {
+	process := p.process(c)
+	process.Stdout = nil
+	printed, err := process.Output()
+	if err != nil {
+		return fmt.Errorf("go: %w", err)
+	}
+	archive := strings.TrimSpace(string(printed))
+	if id, err := readBuildID(archive); err != nil {
+		return err
+	} else if path.Dir(id) != spell(p.action) {
+		return errors.New("go compiles this package otherwise by itself than for its importers; " +
+			"if GOFLAGS has -gcflags or -asmflags, begin their values with a pattern, such as all=")
+	}
+	return rewrite(archive, workDir+"_pkg_.a", 0o666, bytes.Clone)
+}
