@@ -18,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/git"
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/gobuild"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -29,13 +30,14 @@ type initCommand struct {
 	console
 	dir, image, platform string
 	noGit                bool
+	isGo, uploadGo       bool
 }
 
 func newInitCommand() *cobra.Command {
 	var c initCommand
 	cmd := &cobra.Command{
 		Use:   "init [-C DIR] [--no-git] [TARGET...] [-- OPTION...]",
-		Short: "Write the recipe for a CMake or Meson project",
+		Short: "Write the recipe for a CMake, Meson or Go project",
 		Long: `Write DIR/build.json, which configures, builds and tests the project in DIR on the cluster.
 
 Its outputs are "tests" and each TARGET, which is a file's path in the build
@@ -45,7 +47,12 @@ Each OPTION goes to cmake, or to 'meson setup'. Those find DIR at /build/project
 so its path is replaced with that. They find no other file of this machine.
 In a git checkout, the project gets git's answers at each build: its commit, its
 description, and whether it is dirty. For that, the newest commits are uploaded,
-without their files, and every user of the cluster can read them.`,
+without their files, and every user of the cluster can read them.
+
+For a Go module or workspace, the outputs are "tests" and each program, by the name
+of its directory. A TARGET chooses one. Each OPTION is added to GOFLAGS. The recipe
+records your go, its settings and GOPROXY. A project that also has the files of
+CMake or Meson gets those tools, unless you give --go.`,
 		Example: `  quarry init app -- -DCMAKE_BUILD_TYPE=Release
   quarry build build.json^app -o ../out
   quarry build build.json^tests --keep-going --reports ../reports`,
@@ -58,6 +65,8 @@ without their files, and every user of the cluster can read them.`,
 	// Uploads no commit, and refuses no question. Off, since many projects then choose another build type or version
 	// without a word. Turn it on for a project that asks git what steps cannot get. See journal/git-answers.md.
 	flags.BoolVar(&c.noGit, "no-git", false, "build as from an archive of the sources, which has no .git")
+	flags.BoolVar(&c.isGo, "go", false, "build the Go module, even if DIR has the files of CMake or Meson")
+	flags.BoolVar(&c.uploadGo, "upload-go", false, "store your Go in the cluster, even if it lies in /usr, where builders may have it")
 	return cmd
 }
 
@@ -86,12 +95,25 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 		targets, options = targets[:dash], targets[dash:]
 	}
-	text, err := c.recipe(targets, options)
+	var whole any
+	var err error
+	if c.isGo || gobuild.IsProject(c.dir) && !c.has("CMakeLists.txt") && !c.has("meson.build") {
+		whole, err = c.goRecipe(cmd.Context(), targets, options)
+	} else {
+		whole, err = c.recipe(targets, options)
+	}
 	if err != nil {
 		return err
 	}
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	if err := encoder.Encode(whole); err != nil {
+		return err
+	}
 	name := filepath.Join(c.dir, "build.json")
-	err = filetree.CreateFile(name, 0o666, filetree.Bytes(text))
+	err = filetree.CreateFile(name, 0o666, filetree.Bytes(text.Bytes()))
 	if errors.Is(err, fs.ErrExist) {
 		return usageErrorf("%s exists already; edit it, or remove it first", name)
 	} else if err != nil {
@@ -109,16 +131,17 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	return nil
 }
 
+func (c *initCommand) has(name string) bool {
+	_, err := os.Stat(filepath.Join(c.dir, name))
+	return err == nil
+}
+
 // script configures and translates. A project that has the files of both tools gets CMake.
 func (c *initCommand) script(targets, options []string) (string, error) {
-	has := func(name string) bool {
-		_, err := os.Stat(filepath.Join(c.dir, name))
-		return err == nil
-	}
 	configure, translation := "cmake -G Ninja -S project -B build", "./quarry ninja -C build --recipe generated.json all"
-	if !has("CMakeLists.txt") {
-		if !has("meson.build") {
-			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build", c.dir)
+	if !c.has("CMakeLists.txt") {
+		if !c.has("meson.build") {
+			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build, nor a go.mod", c.dir)
 		}
 		configure, translation = "./quarry meson -- setup build project", translation+" meson-test-prereq"
 	} else { // "quarry meson" does this itself
@@ -152,7 +175,7 @@ func movedOptions(options []string, dir, resolved string) (moved []string) {
 
 var listItem = regexp.MustCompile(`[^;:,]+`)
 
-func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
+func (c *initCommand) recipe(targets, options []string) (map[string]any, error) {
 	dir, err := filepath.Abs(c.dir)
 	if err != nil {
 		return nil, err
@@ -202,10 +225,5 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	if c.image != "" {
 		whole["image"] = c.image
 	}
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	encoder.SetIndent("", "  ")
-	err = encoder.Encode(whole)
-	return text.Bytes(), err
+	return whole, nil
 }

@@ -15,6 +15,7 @@ func linuxCommands() []*cobra.Command {
 		newNinjaCommand(),
 		newInitCommand(),
 		newMesonCommand(),
+		newGoStepCommand(),
 		newReplayCommand(),
 		newUpCommand(),
 		newNodeCommand(),

@@ -51,7 +51,7 @@ type goPackage struct {
 	Standard                                   bool
 	Match                                      []string
 	GoFiles, CgoFiles, SwigFiles, SwigCXXFiles []string
-	SFiles, TestGoFiles, XTestGoFiles                  []string
+	SFiles, TestGoFiles, XTestGoFiles          []string
 	Module                                     *struct{ Dir string }
 	Error                                      *loadError
 	DepsErrors                                 []*loadError
@@ -68,9 +68,11 @@ func (g goCommand) list(ctx context.Context, arguments ...string) (packages []*g
 	return packages, err
 }
 
-func (p *goPackage) usesCgo() bool { return len(p.CgoFiles)+len(p.SwigFiles)+len(p.SwigCXXFiles) > 0 }
+func (p *goPackage) usesCgo() bool  { return len(p.CgoFiles)+len(p.SwigFiles)+len(p.SwigCXXFiles) > 0 }
 func (p *goPackage) hasTests() bool { return len(p.TestGoFiles)+len(p.XTestGoFiles) > 0 }
-func (p *goPackage) hasProfile() bool { return p.Name == "main" && exists(path.Join(p.Dir, "default.pgo")) }
+func (p *goPackage) hasProfile() bool {
+	return p.Name == "main" && exists(path.Join(p.Dir, "default.pgo"))
+}
 func (p *goPackage) isProgram() bool { return p.Name == "main" && (len(p.GoFiles) > 0 || p.usesCgo()) }
 
 // isTestMain reports whether go has written its only file.

@@ -58,20 +58,20 @@ type script struct {
 	byObjdir map[actionKey]*action
 	byID     map[string]*action
 
-	tools    string // GOTOOLDIR
-	home     string // where go ran
-	dir      string // of the last cd
-	open     *hashed
-	hashes   map[string]*hashed
+	tools  string // GOTOOLDIR
+	home   string // where go ran
+	dir    string // of the last cd
+	open   *hashed
+	hashes map[string]*hashed
 }
 
 var (
 	hashLine     = regexp.MustCompile(`^HASH\[(?:build|link) (\S+)\](?:: (.*))?$`)
 	objdirName   = regexp.MustCompile(`\$WORK/b\d+/`)
 	hereDocument = regexp.MustCompile(`^cat >(\S+) << .EOF. # internal$`)
-	echo         = regexp.MustCompile(`^echo (?:-n|\x27(.*)\x27) > (\S+) # internal$`)
+	echo         = regexp.MustCompile(`^echo (?:-n|'(.*)') > (\S+) # internal$`)
 	copying      = regexp.MustCompile(`^cp (.*) (\$WORK/.*)$`)
-	assignment   = regexp.MustCompile(`^(\w+)=\x27([^\x27]*)\x27 `)
+	assignment   = regexp.MustCompile(`^(\w+)='([^']*)' `)
 )
 
 func parseScript(text, tools, home string) (*script, error) {

@@ -9,7 +9,6 @@ import (
 	"go/version"
 	"maps"
 	"net/url"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -38,7 +37,9 @@ type Request struct {
 }
 
 // IsProject reports whether a directory is the top of a module or of a workspace.
-func IsProject(dir string) bool { return exists(filepath.Join(dir, "go.mod")) || exists(filepath.Join(dir, "go.work")) }
+func IsProject(dir string) bool {
+	return exists(filepath.Join(dir, "go.mod")) || exists(filepath.Join(dir, "go.work"))
+}
 
 // Setup returns the recipe for a project.
 func Setup(ctx context.Context, request Request) (*Recipe, error) {
@@ -118,8 +119,8 @@ func record(ctx context.Context, tool goCommand, settings map[string]string, fla
 		env["GOWORK"] = "off"
 	}
 	for _, flag := range flags {
-		switch quote := "\x27"; { // GOFLAGS has no escapes
-		case !strings.ContainsAny(flag, " \t\n\x27\""):
+		switch quote := "'"; { // GOFLAGS has no escapes
+		case !strings.ContainsAny(flag, " \t\n'\""):
 		case strings.Contains(flag, quote) && strings.Contains(flag, `"`):
 			return nil, fmt.Errorf("GOFLAGS cannot hold a flag with both kinds of quotes: %s", flag)
 		case strings.Contains(flag, quote):

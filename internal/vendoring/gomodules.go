@@ -54,7 +54,7 @@ func ReadGoModules(dir string, proxies []string) (*modfile.File, []GoModule, err
 	if len(file.Require) > 0 && (file.Go == nil || version.Compare("go"+file.Go.Version, "go1.17") < 0) {
 		return nil, nil, errors.New("a go.mod for Go before 1.17 does not list all its modules: run 'go mod tidy -go=1.17'")
 	}
-	sums, err := readSums(filepath.Join(dir, "go.sum"))
+	sums, err := ReadGoSums(filepath.Join(dir, "go.sum"))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,7 +88,8 @@ func replacementOf(file *modfile.File, m module.Version) (replacement module.Ver
 	return replacement
 }
 
-func readSums(path string) (map[module.Version]string, error) {
+// ReadGoSums returns the hashes in a go.sum. The version in the line of a go.mod ends with "/go.mod".
+func ReadGoSums(path string) (map[module.Version]string, error) {
 	text, err := readText(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // a module without dependencies has none
 		return nil, err
@@ -115,13 +116,24 @@ func fetchModule(m module.Version, sums map[module.Version]string, proxies []str
 		return nil, nil
 	case sums[m] == "":
 		return nil, fmt.Errorf("go.sum has no hash of %s: run 'go mod tidy'", m)
-	case len(proxies) == 0:
+	}
+	return FetchGoSum(m, sums[m], proxies)
+}
+
+// FetchGoSum returns the fetch for a line of go.sum.
+func FetchGoSum(m module.Version, sum string, proxies []string) (*Fetch, error) {
+	if len(proxies) == 0 {
 		return nil, fmt.Errorf("GOPROXY names no server from which to fetch %s", m)
 	}
+	number, isGoMod := strings.CutSuffix(m.Version, "/go.mod")
+	ending := ".zip"
+	if isGoMod {
+		ending = ".mod"
+	}
 	path, badPath := module.EscapePath(m.Path)
-	version, badVersion := module.EscapeVersion(m.Version)
+	version, badVersion := module.EscapeVersion(number)
 	if err := cmp.Or(badPath, badVersion); err != nil {
 		return nil, err
 	}
-	return newFetch(m.String(), sums[m], below(proxies, path+"/@v/"+version+".zip"))
+	return newFetch(m.String(), sum, below(proxies, path+"/@v/"+version+ending))
 }

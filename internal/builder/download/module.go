@@ -2,9 +2,14 @@ package download
 
 import (
 	"archive/zip"
+	"cmp"
 	"crypto/sha256"
 	"crypto/sha512"
+	"errors"
 	"hash"
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/mod/module"
@@ -24,7 +29,17 @@ func newHash(kind step.Hash) hash.Hash {
 // unpackModule writes nothing until the archive has the right hash. That covers the files' names, each of which
 // begins with the module's path and version.
 func unpackModule(archive, dir string, request Request) error {
+	// No archive has the hash of a lone go.mod, since its name lacks that beginning.
+	alone, err := dirhash.Hash1([]string{"go.mod"}, func(string) (io.ReadCloser, error) { return os.Open(archive) })
+	if err != nil {
+		return err
+	} else if alone == request.Integrity.String() {
+		return cmp.Or(os.Mkdir(dir, 0o777), os.Rename(archive, filepath.Join(dir, "go.mod")))
+	}
 	version, err := readModule(archive, request.MaxBytes)
+	if errors.Is(err, zip.ErrFormat) {
+		return refusef("it gave no sound archive of a module, and as a go.mod it is %s", alone)
+	}
 	if err == nil {
 		_, err = modzip.CheckZip(version, archive) // which bounds what the hash reads
 	}
