@@ -167,6 +167,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Reading ahead](reading-ahead.md) | Who brings the large inputs of a booked step into the kernel, and when |
 | [Untouched copies](untouched-copies.md) | How a guarded builder knows that a step only read its inputs |
 | [One copy of each BPF program](one-program-a-machine.md) | How the builders of one machine share them |
+| [A step for each Go package](go-packages.md) | How steps get the commands and the build IDs of go, and why an edit runs no generator |
 | [Fetch steps](fetching.md) | What identifies a download, who shares its failure, and where URLs are checked |
 | [SIGTERM before SIGKILL](timeouts.md) | Who is signalled at a timeout, and how long the others may live |
 | [A second reading of the cluster's limits](cluster-limits-reread.md) | Whether each proof about a loss or a hole holds |

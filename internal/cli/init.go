@@ -66,7 +66,7 @@ CMake or Meson gets those tools, unless you give --go.`,
 	// without a word. Turn it on for a project that asks git what steps cannot get. See journal/git-answers.md.
 	flags.BoolVar(&c.noGit, "no-git", false, "build as from an archive of the sources, which has no .git")
 	flags.BoolVar(&c.isGo, "go", false, "build the Go module, even if DIR has the files of CMake or Meson")
-	flags.BoolVar(&c.uploadGo, "upload-go", false, "store your Go in the cluster, even if it lies in /usr, where builders may have it")
+	flags.BoolVar(&c.uploadGo, "upload-go", false, "store your Go in the cluster, even if it lies in /usr")
 	return cmd
 }
 

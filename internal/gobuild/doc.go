@@ -5,8 +5,8 @@
 //
 //   - [Survey] lists the project and reads its go.mod and go.sum. Its recipe fetches the modules, and has steps that
 //     reduce the sources to an [Outline]: what the go command reads to decide what to run.
-//   - [Plan] lays the outline out as a project, and asks go what it would run there, with "go build -n" and "go test -n".
-//     Each action of those scripts becomes a task, which [Perform] carries out in a step, on the real sources.
+//   - [Plan] lays the outline out as a project, and asks go what it would run there, with the flag -n.
+//     Each action of that script becomes a task, which [Perform] carries out in a step, on the real sources.
 //
 // A program holds a build ID, which is a hash over the IDs of all its packages. With GODEBUG=gocachehash=1, go prints
 // the text that it hashes for each. A task has that text, with gaps for the hashes of files and archives.

@@ -28,7 +28,8 @@ func (g goCommand) run(ctx context.Context, arguments ...string) (stdout, stderr
 	command.Dir, command.Stdout, command.Stderr = g.dir, &out, &complaints
 	command.Env = append(command.Environ(), g.env...)
 	if err := command.Run(); err != nil {
-		lines := slices.DeleteFunc(strings.SplitAfter(complaints.String(), "\n"), func(line string) bool { return strings.HasPrefix(line, "HASH") })
+		isHash := func(line string) bool { return strings.HasPrefix(line, "HASH") }
+		lines := slices.DeleteFunc(strings.SplitAfter(complaints.String(), "\n"), isHash)
 		return nil, nil, fmt.Errorf("go %s: %w\n%s", arguments[0], err, strings.TrimSpace(strings.Join(lines, "")))
 	}
 	return out.Bytes(), complaints.Bytes(), nil
@@ -60,7 +61,8 @@ type goPackage struct {
 func (g goCommand) list(ctx context.Context, arguments ...string) (packages []*goPackage, err error) {
 	const fields = "ImportPath,Dir,Name,ForTest,Standard,Match,GoFiles,CgoFiles,SwigFiles,SwigCXXFiles," +
 		"SFiles,TestGoFiles,XTestGoFiles,EmbedFiles,TestEmbedFiles,XTestEmbedFiles,Module,Error,DepsErrors"
-	text, _, err := g.run(ctx, append([]string{"list", "-e", "-json=" + fields, "-pgo=off", "-buildvcs=false"}, arguments...)...)
+	arguments = append([]string{"list", "-e", "-json=" + fields, "-pgo=off", "-buildvcs=false"}, arguments...)
+	text, _, err := g.run(ctx, arguments...)
 	for decoder := json.NewDecoder(bytes.NewReader(text)); err == nil && decoder.More(); {
 		packages = append(packages, new(goPackage))
 		err = decoder.Decode(packages[len(packages)-1])
@@ -88,11 +90,13 @@ func (p *goPackage) problem() (text string) {
 	return text
 }
 
-// knownFlags change no more than what go tells the compiler, the linker, vet or a test. Some are known with only these values.
+// knownFlags change no more than what go tells the compiler, the linker, vet or a test. Some are known
+// with only these values.
 var knownFlags = map[string][]string{
-	"asmflags": nil, "buildmode": {"default", "exe", "pie"}, "buildvcs": nil, "count": nil, "failfast": nil, "gcflags": nil,
-	"ldflags": nil, "mod": nil, "modcacherw": nil, "p": nil, "parallel": nil, "pgo": {"auto", "off"}, "race": nil, "run": nil,
-	"short": nil, "shuffle": nil, "skip": nil, "tags": nil, "timeout": nil, "trimpath": nil, "v": nil, "vet": nil,
+	"asmflags": nil, "buildmode": {"default", "exe", "pie"}, "buildvcs": nil, "count": nil, "failfast": nil,
+	"gcflags": nil, "ldflags": nil, "mod": nil, "modcacherw": nil, "p": nil, "parallel": nil, "pgo": {"auto", "off"},
+	"race": nil, "run": nil, "short": nil, "shuffle": nil, "skip": nil, "tags": nil, "timeout": nil,
+	"trimpath": nil, "v": nil, "vet": nil,
 }
 
 // parseFlags reads a value of GOFLAGS.
@@ -107,7 +111,7 @@ func parseFlags(text string) (map[string]string, error) {
 		if !strings.HasPrefix(word, "-") {
 			return nil, fmt.Errorf("%s is no flag of go; write each as -flag or -flag=value", word)
 		} else if values, known := knownFlags[name]; !known || values != nil && !slices.Contains(values, value) {
-			return nil, fmt.Errorf("Quarry cannot build package by package with the flag %s; run go in a step of your own for that", word) //nolint:staticcheck // a name
+			return nil, fmt.Errorf("the flag %s does not work package by package; run go in a step of your own for that", word)
 		}
 		flags[name] = value
 	}

@@ -76,7 +76,8 @@ func parseFile[File any](name string, parse func(string, []byte, modfile.Version
 func (m *modules) replace(dir string, lines []*modfile.Replace) error {
 	for _, line := range lines {
 		if filepath.IsAbs(line.New.Path) {
-			return fmt.Errorf("%s is replaced by %s, which steps do not have; write it as a relative path", line.Old.Path, line.New.Path)
+			return fmt.Errorf("%s is replaced by %s, which steps do not have; write it as a relative path",
+				line.Old.Path, line.New.Path)
 		} else if line.New.Version == "" {
 			m.replacing = append(m.replacing, filepath.Join(dir, line.New.Path))
 		}

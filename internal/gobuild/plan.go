@@ -44,7 +44,7 @@ func Plan(ctx context.Context, o Options) error {
 		return err
 	}
 	programs := slices.DeleteFunc(slices.Clone(roots), func(root *goPackage) bool { return !root.isProgram() })
-	if err := p.ask(ctx, programs, (*goPackage).problem, "build", "-trimpath", "-buildvcs=false", "-o", os.DevNull); err != nil {
+	if err := p.ask(ctx, programs, (*goPackage).problem, goBuild(os.DevNull)...); err != nil {
 		return err
 	}
 	for _, program := range programs {
@@ -69,6 +69,10 @@ func Plan(ctx context.Context, o Options) error {
 	return cmp.Or(p.err, writeJSON(recipeFile, p.recipe))
 }
 
+func goBuild(output string, packages ...string) []string {
+	return append([]string{"build", "-trimpath", "-buildvcs=false", "-o", output}, packages...)
+}
+
 // load returns the packages of the project itself.
 func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	if err := cmp.Or(layOutOutline(), quietTelemetry()); err != nil {
@@ -81,8 +85,8 @@ func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	}
 	if p.settings, err = p.goTool.settings(ctx); err != nil {
 		return nil, fmt.Errorf("%w\nIf the project now needs another Go than %s, %s", err, p.Version, remedy)
-	} else if p.settings["GOVERSION"] != p.Version {
-		return nil, fmt.Errorf("the recipe is for %s, but the builders have %s; %s", p.Version, p.settings["GOVERSION"], remedy)
+	} else if found := p.settings["GOVERSION"]; found != p.Version {
+		return nil, fmt.Errorf("the recipe is for %s, but the builders have %s; %s", p.Version, found, remedy)
 	}
 	found, err := p.readModules(projectInput)
 	if err != nil {
@@ -128,9 +132,9 @@ func (p *planner) testProblem(root *goPackage) string {
 }
 
 // ask reads what go would run for those of the packages that it can load. With any other, it would print nothing.
-func (p *planner) ask(ctx context.Context, packages []*goPackage, problem func(*goPackage) string, arguments ...string) error {
+func (p *planner) ask(ctx context.Context, roots []*goPackage, problem func(*goPackage) string, args ...string) error {
 	var sound []string
-	for _, one := range packages {
+	for _, one := range roots {
 		if problem(one) == "" {
 			sound = append(sound, one.ImportPath)
 		}
@@ -140,7 +144,7 @@ func (p *planner) ask(ctx context.Context, packages []*goPackage, problem func(*
 	if len(sound) > 0 {
 		tool := p.goTool
 		tool.env = append(slices.Clone(tool.env), "GODEBUG=gocachehash=1,goindex=0", "GOMAXPROCS=4")
-		if _, text, err = tool.run(ctx, slices.Concat(arguments, []string{"-n", "-pgo=off"}, sound)...); err != nil {
+		if _, text, err = tool.run(ctx, slices.Concat(args, []string{"-n", "-pgo=off"}, sound)...); err != nil {
 			return err
 		}
 	}
@@ -166,12 +170,12 @@ func (p *planner) program(root *goPackage) string {
 	case link == nil:
 		return p.failure(name, cmp.Or(root.problem(), "go would not link it"))
 	case root.hasProfile(): // every package is compiled anew with it
-		return p.leaveToGo(name, nil, "build", "-trimpath", "-buildvcs=false", "-o", outDir+programOut, root.ImportPath)
+		return p.leaveToGo(name, nil, goBuild(outDir+programOut, root.ImportPath)...)
 	case p.settings["GOOS"] != "linux":
-		return p.leaveToGo(name, p.imports(link), "build", "-trimpath", "-buildvcs=false", "-o", outDir+programOut, root.ImportPath)
+		return p.leaveToGo(name, p.imports(link), goBuild(outDir+programOut, root.ImportPath)...)
 	}
 	d := p.draftOf(link)
-	d.Commands = append(d.Commands, command{Verb: moveVerb, Args: []string{d.rewrite(link.flag("-o")), outDir + programOut}})
+	d.then(command{Verb: moveVerb, Args: []string{d.rewrite(link.flag("-o")), outDir + programOut}})
 	return d.add(name)
 }
 
@@ -189,7 +193,7 @@ func (p *planner) tests(root *goPackage) (verdicts []string) {
 	switch {
 	case root.hasProfile() && root.hasTests():
 		return []string{p.leaveToGo(name, nil, "test", "-count="+p.count(), root.ImportPath)}
-	case root.usesCgo() || slices.ContainsFunc(imports, func(a *archive) bool { return a.outputs == "" }):
+	case root.usesCgo() || slices.ContainsFunc(imports, (*archive).hasNoStep):
 		return []string{p.leaveToGo(name, imports, "test", "-count="+p.count(), root.ImportPath)}
 	case root.hasTests():
 		d := p.draftOf(last)
@@ -218,7 +222,7 @@ func (p *planner) leaveToGo(name string, imports []*archive, arguments ...string
 	d := p.newDraft()
 	d.seeEverything()
 	d.seed(imports)
-	d.Commands = append(d.Commands, command{Verb: runVerb, Dir: p.goTool.dir, Args: append([]string{p.goTool.program}, arguments...)})
+	d.then(command{Verb: runVerb, Dir: p.goTool.dir, Args: append([]string{p.goTool.program}, arguments...)})
 	return d.add(name)
 }
 

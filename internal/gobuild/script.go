@@ -104,7 +104,8 @@ func parseScript(text, tools, home string) (*script, error) {
 				return nil, fmt.Errorf("cannot read how go would run vet: %v", a.commands)
 			}
 		} else if a.hashed = s.hashes[a.id]; a.hashed == nil {
-			return nil, fmt.Errorf("go would run something that is no compile, link or vet: %s", cmp.Or(a.foreign, fmt.Sprint(a.commands)))
+			return nil, fmt.Errorf("go would run something that is no compile, link or vet: %s",
+				cmp.Or(a.foreign, fmt.Sprint(a.commands)))
 		}
 		s.byID[a.id] = a
 	}

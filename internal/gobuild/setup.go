@@ -22,10 +22,12 @@ const oldestGo = "go1.23"
 
 // recorded are the settings of go that can change what it builds. A recipe has those that the user has changed.
 var recorded = []string{
-	"AR", "CC", "CGO_CFLAGS", "CGO_CPPFLAGS", "CGO_CXXFLAGS", "CGO_ENABLED", "CGO_FFLAGS", "CGO_LDFLAGS", "CXX", "GO386", "GOAMD64",
-	"GOARCH", "GOARM", "GOARM64", "GOEXPERIMENT", "GOFIPS140", "GOFLAGS", "GOMIPS", "GOMIPS64", "GOOS", "GOPPC64", "GORISCV64",
-	"GOTOOLCHAIN", "GOWASM", "GOWORK", "PKG_CONFIG",
+	"AR", "CC", "CGO_CFLAGS", "CGO_CPPFLAGS", "CGO_CXXFLAGS", "CGO_ENABLED", "CGO_FFLAGS", "CGO_LDFLAGS", "CXX",
+	"GO386", "GOAMD64", "GOARCH", "GOARM", "GOARM64", "GOEXPERIMENT", "GOFIPS140", "GOFLAGS",
+	"GOMIPS", "GOMIPS64", "GOOS", "GOPPC64", "GORISCV64", "GOTOOLCHAIN", "GOWASM", "GOWORK", "PKG_CONFIG",
 }
+
+type variables = map[string]string
 
 // A Request is what the user asks of "quarry init".
 type Request struct {
@@ -92,9 +94,13 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 		return s
 	}
 	survey, configure := generator("survey"), generator("plan", "--go="+settings["GOVERSION"])
-	survey.Env = map[string]string{"GOPROXY": proxies(settings["GOPROXY"]), "GONOPROXY": settings["GONOPROXY"], "GOFLAGS": env["GOFLAGS"], "GOWORK": env["GOWORK"]}
+	survey.Env = map[string]string{
+		"GOPROXY": proxies(settings["GOPROXY"]), "GONOPROXY": settings["GONOPROXY"],
+		"GOFLAGS": env["GOFLAGS"], "GOWORK": env["GOWORK"],
+	}
 	maps.DeleteFunc(survey.Env, func(_, value string) bool { return value == "" })
-	configure.Inputs[outlineInput], configure.Inputs[modulesInput] = "survey^build^"+outlineInput, "survey^build^"+modulesInput
+	configure.Inputs[outlineInput] = "survey^build^" + outlineInput
+	configure.Inputs[modulesInput] = "survey^build^" + modulesInput
 	if env["GOROOT"] = settings["GOROOT"]; goroot != "" {
 		env["GOROOT"], configure.Inputs[gorootInput] = top+gorootInput, goroot
 	}
@@ -103,7 +109,7 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 }
 
 // record returns the variables that make go in a step act as it does here.
-func record(ctx context.Context, tool goCommand, settings map[string]string, flags []string) (map[string]string, error) {
+func record(ctx context.Context, tool goCommand, settings variables, flags []string) (variables, error) {
 	changed, err := tool.settings(ctx, "-changed")
 	if err != nil {
 		return nil, err
@@ -164,22 +170,19 @@ func sourceInputs(dir string, found *modules) (inputs map[string]any, place stri
 	}
 	inputs = map[string]any{}
 	for _, name := range paths {
-		if slices.ContainsFunc(paths, func(other string) bool { return other != name && within(name, other) }) {
+		isCovered := slices.ContainsFunc(paths, func(other string) bool { return other != name && within(name, other) })
+		if isCovered && !strings.HasPrefix(filepath.Base(name), "go.work") { // which git often ignores
 			continue
 		}
 		input, _ := filepath.Rel(common, name) // all are absolute
 		reference, _ := filepath.Rel(dir, name)
-		if reference = strings.ReplaceAll(reference, "^", "^^"); !strings.HasPrefix(reference, "../") {
-			reference += "/" // it is "." or ".."
+		switch reference = local(reference); {
+		case reference == "./." || reference == "./..":
+			reference = reference[len("./"):] + "/"
+		case strings.HasPrefix(reference, "./../"):
+			reference = reference[len("./"):]
 		}
 		inputs[path.Join(sourcesInput, input)] = reference
-	}
-	if goWork := filepath.Join(found.root, "go.work"); found.workspace && inputs[sourcesInput] != nil { // git often ignores it
-		for _, name := range slices.DeleteFunc([]string{goWork, goWork + ".sum"}, func(name string) bool { return !exists(name) }) {
-			input, _ := filepath.Rel(common, name)
-			reference, _ := filepath.Rel(dir, name)
-			inputs[path.Join(sourcesInput, input)] = strings.Replace("./"+reference, "./../", "../", 1)
-		}
 	}
 	place, _ = filepath.Rel(common, dir)
 	return inputs, place

@@ -23,6 +23,8 @@ type archive struct {
 	outputs   string // the reference to the directory of its step; empty if only "go test" can build it
 }
 
+func (a *archive) hasNoStep() bool { return a.outputs == "" }
+
 // A draft is a step with its task, before the recipe has it.
 type draft struct {
 	task
@@ -60,7 +62,7 @@ func (p *planner) archive(a *action) *archive {
 	p.archives[a.id] = made
 	made.isForTest = slices.ContainsFunc(a.lines, func(line string) bool { return strings.Contains(line, "_test.go ") }) ||
 		slices.ContainsFunc(made.imports, func(other *archive) bool { return other.isForTest })
-	if made.isForTest && source.usesCgo() || slices.ContainsFunc(made.imports, func(other *archive) bool { return other.outputs == "" }) {
+	if made.isForTest && source.usesCgo() || slices.ContainsFunc(made.imports, (*archive).hasNoStep) {
 		return made
 	}
 	var d *draft
@@ -69,7 +71,7 @@ func (p *planner) archive(a *action) *archive {
 	} else {
 		d = p.draftOf(a)
 	}
-	d.Commands = append(d.Commands, command{Verb: offerVerb, Args: []string{a.flag("-p")}})
+	d.then(command{Verb: offerVerb, Args: []string{a.flag("-p")}})
 	made.outputs = d.add("compile " + a.importPath + p.purpose)
 	return made
 }
@@ -91,7 +93,7 @@ func (p *planner) cgo(a *action, imports []*archive) *draft {
 	}
 	d.hash(a)
 	d.seed(imports)
-	d.Commands = append(d.Commands, export)
+	d.then(export)
 	return d
 }
 
@@ -129,6 +131,8 @@ func (p *planner) newDraft() *draft {
 	return &draft{task: task{Env: goEnvironment()}, planner: p, step: p.newStep("perform")}
 }
 
+func (d *draft) then(c command) { d.Commands = append(d.Commands, c) }
+
 // draftOf returns a step that runs the commands of an action.
 func (p *planner) draftOf(a *action) *draft {
 	d := p.newDraft()
@@ -150,7 +154,7 @@ func (p *planner) draftOf(a *action) *draft {
 		if within(c.Dir, top+projectInput) && !slices.Contains(d.Dirs, c.Dir) { // it may hold none of the inputs
 			d.Dirs = append(d.Dirs, c.Dir)
 		}
-		d.Commands = append(d.Commands, c)
+		d.then(c)
 	}
 	return d
 }
@@ -161,7 +165,7 @@ func (d *draft) takeSources(source *goPackage) {
 	case source.isTestMain():
 		text, err := os.ReadFile(source.GoFiles[0])
 		d.planner.err = cmp.Or(d.planner.err, err)
-		d.Commands = append(d.Commands, command{Verb: writeVerb, Args: []string{workDir + testMainFile, string(text)}})
+		d.then(command{Verb: writeVerb, Args: []string{workDir + testMainFile, string(text)}})
 	case len(source.SFiles) == 0: // assembly may include any file
 	case within(source.Dir, top+projectInput):
 		d.seeEverything()
@@ -236,7 +240,7 @@ func (d *draft) seed(imports []*archive) {
 			}
 		}
 	}
-	d.Commands = append(d.Commands, command{Verb: seedVerb})
+	d.then(command{Verb: seedVerb})
 }
 
 // take gives the step a file or directory at the path that it has here, unless that is part of the system.

@@ -56,15 +56,16 @@ func Survey(o Options) error {
 		}
 		r.Steps[name].Inputs[path.Join(projectInput, file)] = local(path.Join(sourcesInput, file))
 	}
-	r.Outputs[outlineInput], r.Outputs[modulesInput] = r.add(outlineInput, outline)+"^out", r.add(modulesInput, cache)+"^out"
+	r.Outputs[outlineInput] = r.add(outlineInput, outline) + "^out"
+	r.Outputs[modulesInput] = r.add(modulesInput, cache) + "^out"
 	return cmp.Or(writeJSON(listingFile, names), writeJSON(recipeFile, r))
 }
 
 // readModules reads the project in an input of a generator.
 func (o Options) readModules(input string) (*modules, error) {
 	dir, goWork := filepath.Join(top, input, o.Dir), ""
-	for above := dir; within(above, top+input) && goWork == "" && os.Getenv("GOWORK") != "off"; above = filepath.Dir(above) {
-		if exists(above + "/go.work") {
+	for above := dir; within(above, top+input) && goWork == ""; above = filepath.Dir(above) {
+		if exists(above+"/go.work") && os.Getenv("GOWORK") != "off" {
 			goWork = above + "/go.work"
 		}
 	}

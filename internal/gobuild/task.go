@@ -169,7 +169,8 @@ func (p *performance) process(c command) *exec.Cmd {
 	for i := range c.Args {
 		c.Args[i] = strings.Replace(c.Args[i], buildIDGap, p.buildID, 1)
 	}
-	process := exec.Command(c.Args[0], c.Args[1:]...) // with no context: at a timeout, every process of a step gets the signal
+	// It needs no context: at a timeout, every process of a step gets the signal.
+	process := exec.Command(c.Args[0], c.Args[1:]...)
 	process.Dir, process.Stdout, process.Stderr = c.Dir, os.Stdout, os.Stdout
 	process.Env = append(append(process.Environ(), p.Env...), c.Env...)
 	return process
