@@ -10,11 +10,11 @@ package staging
 import (
 	"cmp"
 	"context"
-	"errors"
 	"path"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
@@ -30,9 +30,6 @@ import (
 
 // The bounds on the inputs that are copied, which steps can tell. See journal/builder-cost.md.
 const mostCopiedEntries, mostCopiedBytes = 1024, 8 << 20
-
-// errNoFuse refuses a step whose files would have to lie in a plain directory, where other programs could change them.
-var errNoFuse = errors.New("it takes /dev/fuse")
 
 // A Config describes a Stager.
 type Config struct {
@@ -148,35 +145,54 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		}
 	}
 	switch {
+	// Its files would have to lie in a plain directory, where other programs could change them.
 	case s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes):
-		err = errNoFuse
+		return step.Fail(step.LimitExceeded,
+			"the step's files passed its limit of %d MiB of memory, and its builder cannot keep them on disk: "+
+				"it takes /dev/fuse", s.Sandbox.Limits().MemoryBytes>>20)
 	case r.OnDisk || r.Uncached || s.Views != nil && large && room(copies) > s.mostInMemory():
-		st.Space, err = s.Sandbox.NewDiskSpace(volume.Options{Uncached: r.Uncached, Overlaid: st.Lower != trees.Empty})
-	case st.lower != sandbox.Dir{}:
-		st.Space, err = s.Sandbox.NewSpace(false)
-	case large || room(copies) < leastKeptBytes:
-		st.Space, err = s.Sandbox.NewSpaceBy(nil)
-	default:
-		st.Space, err = s.Sandbox.NewSpaceBy(likeness(copies))
+		options := volume.Options{Uncached: r.Uncached, Overlaid: st.Lower != trees.Empty}
+		if st.Space, err = s.Sandbox.NewDiskSpace(options); err != nil {
+			return err
+		}
+	case st.lower == sandbox.Dir{} && !large && room(copies) >= leastKeptBytes:
 		st.kept = copies
 	}
-	if errors.Is(err, errNoFuse) {
-		return step.Fail(step.LimitExceeded,
-			"the step's files passed its limit of %d MiB of memory, and its builder cannot keep them on disk: %v",
-			s.Sandbox.Limits().MemoryBytes>>20, err)
-	} else if err != nil {
-		return err
+	w := writer{Stager: s}
+	return w.inTurn(st.ctx, copies, trees.Empty, func(w writer) error {
+		if err := st.takeCell(s.Sandbox); err != nil {
+			return err
+		}
+		return cmp.Or(st.copy(w, copies, r.Parents), sandbox.MakeOpaque(st.Upper, deep))
+	})
+}
+
+// takeCell needs a turn, since making a cell takes more than most stagings. A burst of steps would otherwise make all
+// of theirs at once, which starves the supervisor and keeps urgent steps behind them.
+func (st *Stage) takeCell(box *sandbox.Sandbox) (err error) {
+	switch {
+	case st.Space != nil:
+	case st.lower != sandbox.Dir{}:
+		st.Space, err = box.NewSpace(false)
+	case st.kept == nil:
+		st.Space, err = box.NewSpaceBy(nil)
+	default:
+		st.Space, err = box.NewSpaceBy(likeness(st.kept))
 	}
-	st.Upper = st.Space.Upper()
-	w, old := writer{Stager: s}, copied{tree: trees.Empty}
+	return err
+}
+
+func (st *Stage) copy(w writer, copies *trees.Tree, parents []string) error {
+	old := copied{tree: trees.Empty}
 	if w.uid, w.gid = st.Space.Owner(); st.kept != nil {
 		old = st.attic()
 	}
-	err = w.copy(st.ctx, copied{dir: st.Upper, tree: copies}, old, r.Parents)
-	if st.kept != nil && s.Sandbox.StampsChanges() {
+	st.Upper = st.Space.Upper()
+	err := w.write(st.ctx, unix.AT_FDCWD, unix.AT_FDCWD, copied{dir: st.Upper, tree: copies}, old, parents)
+	if err == nil && st.kept != nil && w.Sandbox.StampsChanges() {
 		st.mark = setMark(st.Upper)
 	}
-	return cmp.Or(err, sandbox.MakeOpaque(st.Upper, deep))
+	return err
 }
 
 // show takes a tree from the shelf, if there is one.

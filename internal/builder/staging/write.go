@@ -50,18 +50,24 @@ func open(parent int, name string, tree *trees.Tree) (opened, error) {
 
 // copy is write, once the blobs are here and it has a turn.
 func (w writer) copy(ctx context.Context, want, old copied, further []string) error {
-	trusted := old.tree
-	if old.doubts == allInDoubt { // all of it is read for the comparison
-		trusted = trees.Empty
-	}
-	hold, err := w.Blobs.Acquire(ctx, appendNew(nil, want.tree, trusted))
+	return w.inTurn(ctx, want.tree, old.tree, func(w writer) error {
+		return w.write(ctx, unix.AT_FDCWD, unix.AT_FDCWD, want, old, further)
+	})
+}
+
+// inTurn calls do with a turn, once those of a tree's blobs are here that another lacks.
+func (w writer) inTurn(ctx context.Context, want, has *trees.Tree, do func(writer) error) error {
+	hold, err := w.Blobs.Acquire(ctx, appendNew(nil, want, has))
 	if err != nil {
 		return err
 	}
 	defer hold.Release()
 	w.turn = w.Turns.Take(ctx)
 	defer w.turn.End()
-	return w.write(ctx, unix.AT_FDCWD, unix.AT_FDCWD, want, old, further)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return do(w)
 }
 
 // write fills the empty directory of want, which lies in parent. What old has too is moved from there, and so spoils
