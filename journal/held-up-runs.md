@@ -15,6 +15,8 @@
 | The file server, while the supervisor cannot look | both | the gaps that both have, unless the numbers of the kernel's requests show that no step asked for a file then |
 | Room in its output pipe | the builder | its gaps and slow writes of 300 ms or more, and each round with a stop, if the pipe is then full |
 
+On a guarded builder, [the sum of a step's own sleeps](timing-sleeps.md) bounds the rows about the file server.
+
 A run is void once it is a second behind. Eight seconds without a wait make up for one, so that an hour's step outlasts scattered waits. A run that was seen waiting is charged all of the server's silence, since its own limit may end its wait after half a second.
 
 **The next run.** After waits for the cache it has all of its files first, and after damage it also checks them first. Otherwise the void run goes on to its end, so the kernel has all that it read, and the next needs no server. After a wait for the tracer it is not observed, and the third, or one after [a swarm](bugs/sound-runs-are-void.md), leaves the builder a processor. After three such runs the step is handed back as the builder's fault.

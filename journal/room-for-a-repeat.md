@@ -16,7 +16,7 @@ A guarded step now has [the witness](bugs/held-sysinfo.md) that an unguarded one
 
 A run that is void after an overload gets [more room each time](../docs/builders.md#steps-with-many-busy-threads), in `builder/execute/room.go`. With several processors, the last repeat overlaps only steps that leave the builder a processor. With one, and without real-time priority, it is alone at niceness 19, where the 4,096 threads that a step may have weigh as much as 60 ordinary ones. The first repeat does not wait for running steps, since one of those may sleep for an hour.
 
-An overload is over 16 busy threads for each processor, in all steps together, while the supervisor is late. A run that is void already is then ended at once, unless it has the most room. With 140 busy sessions the supervisor did not run for 38 s, and so saw no overload. A run that started that many processes, and in which the supervisor missed a second, therefore counts too.
+An overload is over 16 busy threads for each processor, in all steps together, while the supervisor is late. A run that was seen to be void already is then ended at once, unless it has the most room. With 140 busy sessions the supervisor did not run for 38 s, and so saw no overload. A run that started that many processes, and in which the supervisor missed a second, therefore counts too.
 
 Lowering a step [once recorded a wrong result](bugs/sound-runs-are-void.md), since a neighbour starved it. Now it has no neighbour, and each round in which it gets under a tenth of its processor counts as a wait (`sandbox/lowered.go`). Its sessions are lowered too, since autogroups come before niceness. If it still waits for the tracer, the next run has none.
 

@@ -25,6 +25,7 @@ type holdups struct {
 	views, volume *pulse       // each is nil, or one of those
 	tracer        *tracerWaits // nil unless it is traced
 	lowering      *lowering    // nil unless it is lowered
+	timed         bool         // see request.isTimed
 
 	mutex           sync.Mutex
 	watch           *watch
@@ -39,7 +40,7 @@ type holdups struct {
 
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
 func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, filter stepFilter) *holdups {
-	h := &holdups{init: c.procDir, looked: waits.Now()}
+	h := &holdups{init: c.procDir, looked: waits.Now(), timed: r.isTimed(s.Guarded)}
 	if filter.listens {
 		h.tracer = s.watchTracer(filter.witnessed)
 	}
@@ -84,14 +85,15 @@ func (h *holdups) blind() []waits.Span {
 	return waits.Without(h.watch.gapsSince(0), h.slumber.times.Spans()...)
 }
 
-// isVoid reports whether a run that has met an overload seems to have waited too long already.
+// isVoid reports whether a run is known to have waited too long already. Times at which the supervisor could not look
+// do not count yet. Only the builder knows whether it was starved then, and whether the step waited at all.
 func (h *holdups) isVoid() bool {
 	var all waits.Tally
-	if all.Add(h.waited.Spans()...); h.tracer != nil {
+	if h.tracer != nil {
 		all.Add(h.tracer.soFar()...)
 	}
-	if h.views != nil { // an overload starves the builder too, which only the builder can confirm
-		all.Add(h.views.outsideLullsSoFar(h.blind())...)
+	if !h.timed {
+		all.Add(h.waited.Spans()...)
 	}
 	return all.Delay() >= waits.Limit
 }

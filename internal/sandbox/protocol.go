@@ -57,6 +57,12 @@ func (r *request) limits(usual Limits) Limits {
 // binds reports whether /build is just the cell's Upper. It then stays mounted for the next such step.
 func (r *request) binds() bool { return r.Lower == "" && !r.OnDisk }
 
+// isTimed reports whether the kernel's count of the step's sleeps bounds its waits for files. One that is traced can
+// also wait for them through its tracer.
+func (r *request) isTimed(guarded bool) bool {
+	return guarded && !r.Observed && !r.HoldsSenders && !r.OnDisk
+}
+
 // top returns what the step has as /.
 func (r *request) top() string {
 	if len(r.Places) > 0 {

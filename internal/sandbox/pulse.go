@@ -76,11 +76,6 @@ func (p *pulse) take() {
 // outsideLulls returns the parts of some past spans in which anybody may have waited for the server.
 func (p *pulse) outsideLulls(spans []waits.Span) []waits.Span {
 	p.take()
-	return p.outsideLullsSoFar(spans)
-}
-
-// outsideLullsSoFar does not wait for the server, and so leaves out the time since its last answer.
-func (p *pulse) outsideLullsSoFar(spans []waits.Span) []waits.Span {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return waits.Without(waits.Without(spans, p.longOnes...), waits.Span{From: p.lull.From, To: math.MaxInt64})

@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -188,7 +189,7 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 			expire(running, lastWords, spec.Stalled, func() { stop(errTimeout) })
 		})
 	}
-	reply, err := s.count(spec.Space.line, func() (reply, error) { return s.call(running, timely, request, spec) })
+	reply, err := s.call(running, timely, request, spec)
 	if reply.Observed != nil {
 		*spec.Observe = *reply.Observed
 	}
@@ -216,18 +217,29 @@ func (s *Sandbox) call(ctx, timely context.Context, r *request, spec Spec) (repl
 	}
 	watch := s.vigil.join(nil)
 	defer watch.leave()
-	var exposed waits.Tally
-	answer, err := spec.Space.line.call(ctx, timely, r, &spec, &exposed)
+	var forLog waits.Tally
+	var found intruders.Findings
+	answer, err := s.count(spec.Space.line, &found, func() (reply, error) {
+		return spec.Space.line.call(ctx, timely, r, &spec, &forLog)
+	})
+	gaps := watch.gapsSince(0)
+	forFiles, forBuilder := answer.Waits.Servers, waits.Common(answer.Waits.Exposed, gaps)
+	suspected := slices.Concat(forFiles, forBuilder)
+	// The supervisor takes only samples, and blames every step for a time at which it could not look.
+	if r.isTimed(s.config.Guarded) && err == nil && len(suspected) > 0 && found.Blocked < waits.Limit {
+		forFiles, forBuilder = []waits.Span{{From: suspected[0].From, To: suspected[0].From + found.Blocked}}, nil
+	}
 	spec.Waits.AddFor(waits.Tracer, answer.Waits.Tracer...)
-	spec.Waits.AddFor(waits.Files, answer.Waits.Servers...)
+	spec.Waits.AddFor(waits.Files, forFiles...)
 	spec.Waits.AddFor(waits.Processor, answer.Waits.Processor...)
-	exposed.Add(answer.Waits.Exposed...)
-	spec.Waits.AddFor(waits.Builder, waits.Common(exposed.Spans(), watch.gapsSince(0))...)
+	var starved waits.Tally
+	starved.Add(append(waits.Common(forLog.Spans(), gaps), forBuilder...)...)
+	spec.Waits.AddFor(waits.Builder, starved.Spans()...)
 	return answer, err
 }
 
-// count adds to a call's reply what the kernel has counted meanwhile.
-func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
+// count adds to a call's reply what the kernel has counted meanwhile, and fills in found if it is guarded.
+func (s *Sandbox) count(l *line, found *intruders.Findings, call func() (reply, error)) (reply, error) {
 	if s.counter == nil {
 		return s.countUnguarded(l, call)
 	}
@@ -235,7 +247,8 @@ func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
 		return reply{}, err
 	}
 	r, err := call()
-	found, countErr := s.counter.End(l.number)
+	var countErr error
+	*found, countErr = s.counter.End(l.number)
 	if exit := &r.Exit; exit.Ending == Exited || exit.Ending == Signalled {
 		exit.Intruder, exit.Paused = found.Signal, exit.Paused || found.Held
 	}

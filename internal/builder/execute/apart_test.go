@@ -144,3 +144,29 @@ func parentOf(pid int) (parent int) {
 	_, _ = fmt.Sscan(statusOf(pid, "PPid"), &parent)
 	return parent
 }
+
+func TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap(t *testing.T) {
+	r := guarded.newRig(t, 1<<30)
+	isHeldUp := func(meanwhile func(step int)) (held bool) {
+		var first sync.Once
+		meddle := func() {
+			step := process("perl")
+			first.Do(func() { whileSupervisorStops(t, step, func() { meanwhile(step) }) })
+			_ = syscall.Kill(step, syscall.SIGWINCH)
+		}
+		hooks := Hooks{HeldUp: func() { held = true }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
+		_, _ = r.tryWith(hooks, shell(`exec perl -e '$SIG{WINCH} = sub { exit 1 };
+			warn "ready\n"; select undef, undef, undef, 0.01 while 1'`, "out"))
+		return held
+	}
+	anotherAsks := func(step int) {
+		_ = exec.Command("test", "-e", fmt.Sprint("/proc/", step, "/root/usr/new", step)).Run()
+		missRounds()
+	}
+	for range 3 { // a loaded machine may truly hold up its start
+		if !isHeldUp(anotherAsks) {
+			return
+		}
+	}
+	t.Error("a run that was awake, and asked for nothing, was void")
+}

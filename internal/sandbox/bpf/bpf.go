@@ -30,7 +30,7 @@ type Layout struct {
 	FileData, Magic int32 // file->private_data and super_block->s_magic
 	LowestFree      int32 // task->files->next_fd, below which no descriptor is free
 
-	ThreadFlags int32 // task->thread_info.flags
+	ThreadFlags, State int32 // task->thread_info.flags and task->__state
 
 	Group, Limits int32 // task->signal->rlim
 }
@@ -76,7 +76,7 @@ func readLayout() (Layout, error) {
 
 		FileData: at("file", "private_data"), Magic: at("super_block", "s_magic"), LowestFree: at("files_struct", "next_fd"),
 
-		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"),
+		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"), State: at("task_struct", "__state"),
 
 		Group: at("task_struct", "signal"), Limits: at("signal_struct", "rlim"),
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -17,11 +18,13 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 )
 
-// Findings are zero if nothing happened.
+// Findings are those of one run.
 type Findings struct {
 	Signal syscall.Signal // the last that came from outside, or from the kernel for want of memory
 	Held   bool           // by a debugger from outside
 	Misled bool           // a signal of its own made sysinfo fail, which only a held call can
+	// Blocked is at least the time that its threads have spent in sleeps of the kind that a file causes, added up.
+	Blocked time.Duration
 }
 
 // A row is a value of the table. Its key is the inode number of the step's namespace.
@@ -29,6 +32,8 @@ type row struct {
 	Owner                uint32 // see bpf.Design
 	Friend               uint32 // the namespace of the step's supervisor, which is no intruder
 	Signal, Held, Misled uint32
+	_                    uint32 // so that it has no padding
+	Sleeps               sleeps
 }
 
 // A Counter follows the steps of this process.
@@ -67,5 +72,7 @@ func (c *Counter) Begin(step, supervisor uint32) error {
 func (c *Counter) End(step uint32) (Findings, error) {
 	var r row
 	err := c.shared.Table.LookupAndDelete(step, &r)
-	return Findings{Signal: syscall.Signal(r.Signal), Held: r.Held != 0, Misled: r.Misled != 0}, err
+	return Findings{
+		Signal: syscall.Signal(r.Signal), Held: r.Held != 0, Misled: r.Misled != 0, Blocked: r.Sleeps.total(),
+	}, err
 }

@@ -35,11 +35,13 @@ func (l layout) programs(table *ebpf.Map) map[string]code {
 		"mark_victim": slices.Concat(begin,
 			current, l.FindRow(table), code{asm.StoreImm(bpf.Row, signalAt, int64(unix.SIGKILL), asm.Word)}, end),
 		// Its arguments are whether it preempts, the last task, the next one, and the last one's state.
-		"sched_switch": slices.Concat(begin,
+		"sched_switch": slices.Concat(begin, l.fallsAsleep(table),
 			code{bpf.Argument(asm.R0, 3), asm.And.Imm(asm.R0, taskTraced), asm.JEq.Imm(asm.R0, 0, "end")},
 			code{bpf.Argument(bpf.Task, 1)}, l.FindRow(table),
 			code{bpf.Argument(bpf.Task, 1)}, bpf.Read(bpf.Task, bpf.Task, l.Parent, asm.DWord), l.isOutside(),
 			code{asm.StoreImm(bpf.Row, heldAt, 1, asm.Word)}, end),
+		// Its argument is the task, which still has the state of its sleep.
+		"sched_waking": slices.Concat(begin, l.wakes(table), end),
 	}
 }
 

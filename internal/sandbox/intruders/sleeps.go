@@ -1,0 +1,74 @@
+package intruders
+
+// A thread that waits for a served file sleeps uninterruptibly. So the time that a step's threads spend in such sleeps
+// bounds how long a file server has held it up. See journal/timing-sleeps.md.
+
+import (
+	"math"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
+)
+
+const (
+	uninterruptible = 2 // TASK_UNINTERRUPTIBLE, which a sleep that only a kill can end has too
+	timedThreads    = 256
+)
+
+// sleeps is a part of a row. Its times are in nanoseconds.
+type sleeps struct {
+	Ended   uint64               // the sum of those
+	Untimed uint64               // a thread whose id is too high has had one
+	Began   [timedThreads]uint64 // by the thread's id in its step, or zero
+}
+
+const (
+	sleepsAt  = unsafe.Offsetof(row{}.Sleeps)
+	endedAt   = int32(sleepsAt + unsafe.Offsetof(sleeps{}.Ended))
+	untimedAt = int16(sleepsAt + unsafe.Offsetof(sleeps{}.Untimed))
+	beganAt   = int16(sleepsAt + unsafe.Offsetof(sleeps{}.Began))
+)
+
+// total leaves out those that seem to last, whose threads were woken in the instant before they fell asleep.
+func (s *sleeps) total() time.Duration {
+	if s.Untimed != 0 {
+		return math.MaxInt64
+	}
+	return time.Duration(s.Ended)
+}
+
+// fallsAsleep is for sched_switch. It ends the program if the last task begins such a sleep.
+func (l layout) fallsAsleep(table *ebpf.Map) code {
+	return slices.Concat(
+		code{bpf.Argument(asm.R0, 3), asm.And.Imm(asm.R0, uninterruptible), asm.JEq.Imm(asm.R0, 0, "awake")},
+		code{bpf.Argument(bpf.Task, 1)}, l.FindRow(table), toSlot("untimed"), code{
+			asm.FnKtimeGetNs.Call(), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord), asm.Ja.Label("end"),
+			asm.StoreImm(bpf.Row, untimedAt, 1, asm.Word).WithSymbol("untimed"), asm.Ja.Label("end"),
+			asm.Mov.Imm(asm.R0, 0).WithSymbol("awake"),
+		})
+}
+
+// wakes is for sched_waking.
+func (l layout) wakes(table *ebpf.Map) code {
+	return slices.Concat(
+		code{bpf.Argument(bpf.Task, 0)}, bpf.Read(asm.R0, bpf.Task, l.State, asm.Word),
+		code{asm.And.Imm(asm.R0, uninterruptible), asm.JEq.Imm(asm.R0, 0, "end")},
+		l.FindRow(table), toSlot("end"), code{
+			asm.LoadMem(bpf.Task, bpf.Spare, beganAt, asm.DWord), asm.JEq.Imm(bpf.Task, 0, "end"),
+			asm.Mov.Imm(asm.R0, 0), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord),
+			asm.FnKtimeGetNs.Call(), asm.JLT.Reg(asm.R0, bpf.Task, "end"), asm.Sub.Reg(asm.R0, bpf.Task),
+			asm.Add.Imm(bpf.Row, endedAt), asm.StoreXAdd(bpf.Row, asm.R0, asm.DWord),
+		})
+}
+
+// toSlot follows FindRow, and turns the thread's id in Spare into the address from which beganAt leads to its slot.
+func toSlot(ifTooHigh string) code {
+	return code{
+		asm.JGE.Imm(bpf.Spare, timedThreads, ifTooHigh), asm.LSh.Imm(bpf.Spare, 3), asm.Add.Reg(bpf.Spare, bpf.Row),
+	}
+}

@@ -1,0 +1,22 @@
+# Timing a step's own sleeps
+
+**The problem.** A Day on 1,000 builders, whose hosts took 10 to 50% of the processors away, voided 397 runs with no fault. Of those, 347 were ended by the supervisor as "starved beside the busy threads of steps". A burst of 3,000 compiles on five cores did the same to 181 and 555 runs, with 1,024 and 2,048 slots, once staging had become quick.
+
+Few of those runs can have waited. A time at which the supervisor could not look [counts for every step](held-up-runs.md) that may have been awake, if any step asked the file server for anything meanwhile. After an overload the supervisor also ended such runs at once, without the builder's word that it had been starved too. With a thousand steps, the supervisor's own looks made its rounds late.
+
+**The choice.** A wait for a served file is an uninterruptible sleep, and a guarded builder already has a program on `sched_switch`. With a second on `sched_waking`, the kernel adds up those sleeps for each step (`sandbox/intruders/sleeps.go`). If the sum is under a second, it takes the place of all that the supervisor has guessed about files. Otherwise the guess stands, since the sum also has waits for a lock or for a child's `exec`.
+
+The bound is not used for a step that is traced, since that can wait for a file through its tracer. Nor is it for one on disk, or one in which a thread with an id above 255 has slept so.
+
+The supervisor now ends a run early only for waits that it has seen. A run that is void for its blind times goes on to its end, like any other that was held up.
+
+| option | verdict |
+| --- | --- |
+| Make a new cell only in a turn, so that a burst does not make hundreds at once | Kept, since urgent steps no longer wait behind them. Alone it cured nothing: 761 void runs with 2,048 slots. |
+| Tell requests for inputs from those for the root, by the kernel's numbers | Not built. All steps share the root, so one request there would still blame them all. |
+| Keep the start of each sleep in a table of tasks | Not built. A task that is woken just before it sleeps would leave its entry behind for ever. |
+| Make staging slow again | That had hidden the fault, and only on one machine. |
+
+With both changes, the burst with 2,048 slots had no void run. That is one run, and the farm has not been asked again.
+
+**Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero.
