@@ -54,7 +54,7 @@ func (c *Cell) updateInvocation(o *Owner, update *message.InvocationUpdate) {
 	if b == nil {
 		b = &build{id: update.ID}
 		c.builds.byID[b.id] = b
-		c.dispatcher.AddInvocation(b.id, update.User, update.Name)
+		c.dispatcher.AddInvocation(b.id, update.User, update.Name, update.Priority)
 	}
 	if c.join(b, o, false); update.Want != nil {
 		b.wanted = true

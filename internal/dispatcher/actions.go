@@ -11,8 +11,8 @@ import (
 
 // AddInvocation is AddBuild for the actions of one run of a tool such as Bazel. The ledger knows nothing of it,
 // so where a build would start again on another image, its wants get an empty answer.
-func (bd *board) AddInvocation(id, user, name string) {
-	bd.AddBuild(id, user, wire.Priority_PRIORITY_NORMAL, false)
+func (bd *board) AddInvocation(id, user, name string, priority wire.Priority) {
+	bd.AddBuild(id, user, priority, false)
 	bd.builds[id].invoked, bd.builds[id].invocation = true, name
 	bd.Rested(id)
 }

@@ -91,7 +91,7 @@ func TestAHungryActionIsToldTheImageOfALargerBuilder(t *testing.T) {
 	small := f.addWithMemory("small", gib)
 	f.addWithMemory("large", 8*gib).state.Image = other[:]
 	f.pass(tick)
-	f.AddInvocation("tool", "u", "")
+	f.AddInvocation("tool", "u", "", wire.Normal)
 	f.WantAction("tool", wide("s", 1).Task, false)
 	f.flush()
 	f.runOutOfMemory(small)

@@ -64,7 +64,7 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	}
 	want := &wire.ActionWant{
 		User: e.caller.user, Invocation: e.caller.key[:], Name: []byte(e.label()),
-		Image: pool.GetImage(), Inputs: wire.FromMounts(j.inputs),
+		Image: pool.GetImage(), Inputs: wire.FromMounts(j.inputs), Priority: e.priority(),
 		InvocationName: []byte(step.Shorten(cmp.Or(e.caller.told.GetToolInvocationId(), "-"), step.MaxLabelBytes)),
 	}
 	action := j.command.Action

@@ -207,7 +207,7 @@ func invalid(format string, args ...any) error {
 func (*gateway) GetCapabilities(context.Context, *repb.GetCapabilitiesRequest) (*repb.ServerCapabilities, error) {
 	functions := []repb.DigestFunction_Value{repb.DigestFunction_SHA256}
 	compressors := []repb.Compressor_Value{repb.Compressor_ZSTD}
-	ignored := &repb.PriorityCapabilities{
+	anyPriority := &repb.PriorityCapabilities{
 		Priorities: []*repb.PriorityCapabilities_PriorityRange{{MinPriority: math.MinInt32, MaxPriority: math.MaxInt32}},
 	}
 	return &repb.ServerCapabilities{
@@ -216,11 +216,11 @@ func (*gateway) GetCapabilities(context.Context, *repb.GetCapabilitiesRequest) (
 			ActionCacheUpdateCapabilities: &repb.ActionCacheUpdateCapabilities{},
 			SymlinkAbsolutePathStrategy:   repb.SymlinkAbsolutePathStrategy_ALLOWED,
 			MaxBatchTotalSizeBytes:        maxBatchBytes, MaxCasBlobSizeBytes: content.MaxBlobBytes,
-			CachePriorityCapabilities: ignored,
+			CachePriorityCapabilities: anyPriority,
 		},
 		ExecutionCapabilities: &repb.ExecutionCapabilities{
 			DigestFunction: repb.DigestFunction_SHA256, DigestFunctions: functions, ExecEnabled: true,
-			ExecutionPriorityCapabilities: ignored,
+			ExecutionPriorityCapabilities: anyPriority,
 		},
 		LowApiVersion: &semver.SemVer{Major: 2}, HighApiVersion: &semver.SemVer{Major: 2, Minor: 3},
 	}, nil

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
@@ -42,6 +43,24 @@ func newOperations() *operations {
 	})
 }
 
+// batchMark begins the nonce of a batch operation, whose name a gateway of release 0.9 can thus read.
+const batchMark = "batch."
+
+func newOperation(action content.Ref, request *repb.ExecuteRequest) operation {
+	o := operation{action, request.GetSkipCacheLookup(), rand.Text()}
+	if request.GetExecutionPolicy().GetPriority() > 0 {
+		o.nonce = batchMark + o.nonce
+	}
+	return o
+}
+
+func (o operation) priority() wire.Priority {
+	if strings.HasPrefix(o.nonce, batchMark) {
+		return wire.Batch
+	}
+	return wire.Normal
+}
+
 func (o operation) name() string {
 	return fmt.Sprintf("operations/%s-%d-%t-%s", o.action.Digest.Hex(), o.action.Size, o.fresh, o.nonce)
 }
@@ -62,7 +81,7 @@ func (g *gateway) Execute(request *repb.ExecuteRequest, stream repb.Execution_Ex
 	if err != nil {
 		return err
 	}
-	return g.operate(stream, operation{action, request.GetSkipCacheLookup(), rand.Text()}, false)
+	return g.operate(stream, newOperation(action, request), false)
 }
 
 // WaitExecution implements repb.ExecutionServer.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Actions come from gateways. Like all wants they are in no fact, and their callers state them again to a new owner.
@@ -22,6 +23,7 @@ type ActionCall struct {
 	InvocationName   string // for people
 	Task             *step.Task
 	Resumed          bool // an earlier leader may have had it
+	Batch            bool // its priority, or else normal
 	// Reply is called once at most. After an empty answer, the caller may want the action anew.
 	Reply func(*step.Answer)
 
@@ -39,6 +41,7 @@ type action struct {
 // An invocation is one run of a user's tool, and takes its turns as a build does.
 type invocation struct {
 	id, user, name string
+	priority       wire.Priority
 	actions        map[step.ID]*action
 	answered       time.Duration // last
 }
@@ -76,13 +79,17 @@ func (all *invocations) sorted() (sorted []*invocation) {
 // WantAction reports false if there is no room for the action.
 func (o *Owner) WantAction(call *ActionCall) bool {
 	all, task := &o.invocations, call.Task
-	id := "invocation " + call.Invocation // no build's id has a space
+	id, priority := "invocation "+call.Invocation, wire.Normal // no build's id has a space
+	if call.Batch {                                            // a tool may give each action a priority of its own
+		id, priority = "batch "+id, wire.Batch
+	}
 	in := all.byID[id]
 	if (in == nil || in.actions[task.ID] == nil) && !all.admits(call.User, o.config.ActionsBytes) {
 		return false
 	}
 	if in == nil {
-		in = &invocation{id: id, user: call.User, name: call.InvocationName, actions: map[step.ID]*action{}}
+		in = &invocation{id: id, user: call.User, name: call.InvocationName, priority: priority,
+			actions: map[step.ID]*action{}}
 		all.byID[id] = in
 	}
 	if call.action = in.actions[task.ID]; call.action == nil {
@@ -107,7 +114,7 @@ func (o *Owner) LeaveAction(call *ActionCall) {
 }
 
 func (o *Owner) tellOf(in *invocation, cell int, update message.InvocationUpdate) {
-	update.ID, update.User, update.Name = in.id, in.user, in.name
+	update.ID, update.User, update.Name, update.Priority = in.id, in.user, in.name, in.priority
 	outbox := o.cells[cell].outbox()
 	outbox.Invocations = append(outbox.Invocations, update)
 }

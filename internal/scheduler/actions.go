@@ -72,6 +72,7 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 	call := &owner.ActionCall{
 		User: want.GetUser(), Invocation: wire.ToDigest(want.GetInvocation()).Hex(),
 		Task: task, Resumed: want.GetResumed(), InvocationName: string(want.GetInvocationName()),
+		Batch: want.GetPriority() == wire.Batch,
 	}
 	response := new(wire.ActionAnswer)
 	return response, a.s.lead(ctx, func(ctx context.Context, t *term) error {

@@ -58,3 +58,20 @@ func buildsPage(t *testing.T, w *harness.Workspace) string {
 	})
 	return string(page)
 }
+
+func TestAnActionWithAPositivePriorityGivesWay(t *testing.T) {
+	t.Parallel()
+	c, gate := up(t, "--builders", "1", "--slots", "1", "--schedulers", "1", "--caches", "1"), harness.NewGate(t)
+	ci, engineer := open(t, c), open(t, c)
+	request := &repb.ExecuteRequest{
+		ActionDigest: ci.dice(gate.Command(), &repb.Action{}), ExecutionPolicy: &repb.ExecutionPolicy{Priority: 1},
+	}
+	stream, err := ci.Execute(ci.ctx, request)
+	harness.Check(t, err)
+	first := gate.AwaitArrival()
+	engineer.run(engineer.dice("", &repb.Action{})) // on the only slot, and for the same user
+	harness.AwaitDeath(t, first)
+	gate.AwaitArrival()
+	gate.Open()
+	ci.await(stream, nil)
+}

@@ -3,6 +3,7 @@ package message
 import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Requests go from an owner to a cell. Their parts take effect in the order of the fields.
@@ -50,6 +51,7 @@ const (
 type InvocationUpdate struct {
 	ID         string // unlike that of any build
 	User, Name string
+	Priority   wire.Priority
 	Want       *step.Task // or nil
 	Resumed    bool       // an earlier epoch may have had that want
 	Withdrawn  []step.ID  // those of them that still wait get an empty answer

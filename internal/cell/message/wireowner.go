@@ -20,7 +20,7 @@ func (e *Encoder) Encode(r *Requests) *wire.CellRequests {
 	for _, in := range r.Invocations {
 		message.Invocations = append(message.Invocations, &wire.InvocationWants{
 			Id: []byte(in.ID), User: []byte(in.User), Name: []byte(in.Name), Want: wire.FromTask(in.Want),
-			Resumed: in.Resumed, Withdrawn: wire.FromDigests(in.Withdrawn), Ended: in.Ended,
+			Resumed: in.Resumed, Withdrawn: wire.FromDigests(in.Withdrawn), Ended: in.Ended, Priority: in.Priority,
 		})
 	}
 	for _, g := range r.Guesses {
@@ -57,6 +57,7 @@ func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 		r.Invocations = append(r.Invocations, InvocationUpdate{
 			ID: string(in.GetId()), User: string(in.GetUser()), Name: string(in.GetName()), Want: wire.ToTask(in.GetWant()),
 			Resumed: in.GetResumed(), Withdrawn: wire.ToDigests(in.GetWithdrawn()), Ended: in.GetEnded(),
+			Priority: min(max(in.GetPriority(), wire.Batch), wire.Normal),
 		})
 	}
 	for _, g := range message.GetGuesses() {
