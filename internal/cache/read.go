@@ -203,7 +203,7 @@ func (c *Client) Chunks(ctx context.Context, refs []content.Ref, index int64) ([
 
 // Copy implements content.Store.
 func (c *Client) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
-	if ref.Size < pooledBytes {
+	if ref.Size < pooledBytes && pacerOf(ctx) == nil {
 		return c.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, data []byte) error {
 			_, err := w.Write(data)
 			return err
@@ -218,7 +218,7 @@ func (c *Client) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
 
 // CopyPacked hands a large blob's chunks to a store, which must verify them.
 func (c *Client) CopyPacked(ctx context.Context, ref content.Ref, w chunk.Writer) error {
-	held, err := c.eachChunk(ctx, ref, asPacked, w.WritePacked)
+	held, err := c.eachChunk(ctx, ref, 0, asPacked, w.WritePacked)
 	if err == nil && !held {
 		return &content.MissingError{Refs: []content.Ref{ref}}
 	}
@@ -226,21 +226,26 @@ func (c *Client) CopyPacked(ctx context.Context, ref content.Ref, w chunk.Writer
 }
 
 func (c *Client) copyChunks(ctx context.Context, ref content.Ref, w io.Writer) (held bool, err error) {
-	if !chunk.Large(ref.Size) { // it is verified as it comes
-		return c.eachChunk(ctx, ref, plainly, func(data []byte) error {
+	var sum content.Digest
+	if pacer := pacerOf(ctx); pacer != nil {
+		held, sum, err = c.copyPaced(ctx, ref, w, pacer)
+	} else if !chunk.Large(ref.Size) { // it is verified as it comes
+		return c.eachChunk(ctx, ref, 0, plainly, func(data []byte) error {
 			_, err := w.Write(data)
 			return err
 		})
+	} else {
+		hash := sha256.New()
+		held, err = c.eachChunk(ctx, ref, 0, plainly, func(data []byte) error {
+			var hashing sync.WaitGroup
+			defer hashing.Wait()
+			hashing.Go(func() { hash.Write(data) })
+			_, err := w.Write(data)
+			return err
+		})
+		sum = content.Digest(hash.Sum(nil))
 	}
-	hash := sha256.New()
-	held, err = c.eachChunk(ctx, ref, plainly, func(data []byte) error {
-		var hashing sync.WaitGroup
-		defer hashing.Wait()
-		hashing.Go(func() { hash.Write(data) })
-		_, err := w.Write(data)
-		return err
-	})
-	if held && content.Digest(hash.Sum(nil)) != ref.Digest {
+	if held && sum != ref.Digest {
 		held, err = false, fmt.Errorf("%w: a node sent wrong bytes for %s", content.ErrUnavailable, ref.Digest)
 		if c.site != nil {
 			c.site.fail(err)
@@ -249,36 +254,54 @@ func (c *Client) copyChunks(ctx context.Context, ref content.Ref, w io.Writer) (
 	return held, err
 }
 
-// eachChunk makes each chunk a round of its own, so a node that dies or finds rot
+// eachChunk makes each chunk from the first on a round of its own, so a node that dies or finds rot
 // half way costs one request. take must not keep the bytes.
-func (c *Client) eachChunk(ctx context.Context, ref content.Ref, how manner, take func([]byte) error) (bool, error) {
+func (c *Client) eachChunk(
+	ctx context.Context, ref content.Ref, first int64, how manner, take func([]byte) error,
+) (bool, error) {
 	type result struct {
 		outcome[[]byte]
 		err error
+	}
+	type reading struct {
+		done    chan result
+		release func()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.reading.Add(1)
 	defer c.reading.Add(-1)
 	how.pooled = true
-	var window []chan result
-	for next, count := int64(0), chunk.Count(ref.Size); next < count || len(window) > 0; window = window[1:] {
+	var window []reading
+	defer func() {
+		for _, ahead := range window {
+			ahead.release()
+		}
+	}()
+	for next, count := first, chunk.Count(ref.Size); next < count || len(window) > 0; window = window[1:] {
 		for ; next < count && len(window) < max(readAhead, sharedAhead/int(c.reading.Load())); next++ {
+			release, err := roomFor(ctx, len(window) == 0)
+			if err != nil {
+				return false, err
+			} else if release == nil {
+				break
+			}
 			done := make(chan result, 1)
-			window = append(window, done)
+			window = append(window, reading{done, release})
 			go func(index int64) {
 				outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, how)
 				done <- result{outcomes[0], err}
 			}(next)
 		}
-		r := <-window[0]
+		r := <-window[0].done
 		if r.err != nil || !r.held {
 			return false, r.err
 		}
-		if err := take(r.value); err != nil {
+		err := take(r.value)
+		if chunk.Recycle(r.value); err != nil {
 			return false, err
 		}
-		chunk.Recycle(r.value)
+		window[0].release()
 	}
 	return true, nil
 }

@@ -282,6 +282,11 @@ func (b *blobs) copy(ctx context.Context, ref content.Ref, to io.Writer) error {
 		}
 		return err
 	}
+	return b.stream(ctx, ref, to)
+}
+
+// stream is copy that never holds the whole blob.
+func (b *blobs) stream(ctx context.Context, ref content.Ref, to io.Writer) error {
 	err := b.store.copy(ctx, ref, to)
 	if missing, some := errors.AsType[*content.MissingError](err); some {
 		b.doubt(missing.Refs)

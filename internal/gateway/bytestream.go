@@ -17,12 +17,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-const pieceBytes = 256 << 10
+const (
+	pieceBytes         = 128 << 10
+	encoderWindowBytes = 256 << 10
+)
 
 // With these options, which are valid, an encoder starts no goroutine.
 var encoders = sync.Pool{New: func() any {
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithWindowSize(pieceBytes), zstd.WithZeroFrames(true))
+		zstd.WithWindowSize(encoderWindowBytes), zstd.WithZeroFrames(true))
 	return encoder
 }}
 
@@ -67,7 +70,7 @@ func (g *gateway) Read(request *bytestream.ReadRequest, stream bytestream.ByteSt
 	case limit < 0:
 		return invalid("read_limit is negative")
 	case r.compressor == repb.Compressor_IDENTITY:
-		return g.blobs.copy(stream.Context(), r.Ref, part)
+		return g.download(stream.Context(), r.Ref, part)
 	case limit != 0:
 		return invalid("a compressed read can have no read_limit")
 	}
@@ -75,7 +78,7 @@ func (g *gateway) Read(request *bytestream.ReadRequest, stream bytestream.ByteSt
 	defer encoders.Put(encoder)
 	encoder.Reset(part.to)
 	part.to = encoder
-	if err := g.blobs.copy(stream.Context(), r.Ref, part); err != nil {
+	if err := g.download(stream.Context(), r.Ref, part); err != nil {
 		return err
 	}
 	return encoder.Close()

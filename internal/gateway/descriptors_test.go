@@ -37,7 +37,7 @@ func leaveDescriptors(t *testing.T, free int) {
 }
 
 func TestIdleUsersLeaveAGatewayADescriptor(t *testing.T) {
-	o, g := office{t, must(trust.NewAuthority())}, &gateway{lookout: newLookout()}
+	o, g := office{t, must(trust.NewAuthority())}, &gateway{lookout: newLookout(), budget: newBudget()}
 	o.certify(g, time.Now())
 	g.lookout.show(&outlook{asked: time.Now().Add(time.Hour)})
 	_, pass, _ := o.pass(trust.RoleUser, time.Now())

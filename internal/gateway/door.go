@@ -26,22 +26,27 @@ const certifyInterval, signerPatience = 30 * time.Second, 2 * time.Second
 // A door lets in those whom the gateways' authority has certified.
 type door struct{ config atomic.Pointer[tls.Config] }
 
-func (d *door) credentials() credentials.TransportCredentials {
+func (d *door) credentials(b *budget) credentials.TransportCredentials {
 	return sparingTransport{credentials.NewTLS(&tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return d.config.Load(), nil },
-	})}
+	}), b}
 }
 
-// A sparingTransport leaves the gateway descriptors for its own connections.
+// A sparingTransport leaves the gateway descriptors for its own connections, and meters those of its clients.
 type sparingTransport struct {
 	credentials.TransportCredentials
+	budget *budget
 }
 
 func (t sparingTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if err := rpc.CheckRoom("this gateway", socket); err != nil {
 		return nil, nil, err
 	}
-	return t.TransportCredentials.ServerHandshake(socket)
+	conn, info, err := t.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &meteredConn{Conn: conn, budget: t.budget}, info, nil
 }
 
 // offer keeps the certificate in use if that lasts longer, since a signer's clock may be behind.

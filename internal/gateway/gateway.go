@@ -27,8 +27,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/node"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -68,6 +70,7 @@ type gateway struct {
 	door        door
 	decoders    chan *zstd.Decoder // that are idle
 	streams     streams
+	budget      *budget
 	uploads     uploads
 	hits, runs  atomic.Int64
 }
@@ -87,7 +90,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	defer listener.Close()
 	g := &gateway{
 		config: config, lookout: newLookout(), invocations: newInvocations(), operations: newOperations(),
-		decoders: newDecoders(),
+		decoders: newDecoders(), budget: newBudget(),
 	}
 	if g.link, err = failover.FollowRoster(config.Credential, cluster.OpenRoster(config)); err != nil {
 		return err
@@ -150,7 +153,8 @@ func (g *gateway) serveSite(ctx context.Context, refresh func(context.Context) e
 
 func (g *gateway) newServer() *grpc.Server {
 	server := grpc.NewServer(
-		grpc.Creds(g.door.credentials()), grpc.UnaryInterceptor(g.unary), grpc.StreamInterceptor(g.stream),
+		grpc.Creds(g.door.credentials(g.budget)), grpc.UnaryInterceptor(g.unary), grpc.StreamInterceptor(g.stream),
+		grpc.ForceServerCodecV2(chunk.NewCodec()),
 		grpc.NumStreamWorkers(streamWorkers), grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: patience, Timeout: patience}),
@@ -166,6 +170,11 @@ func (g *gateway) newServer() *grpc.Server {
 }
 
 func (g *gateway) unary(ctx context.Context, in any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if batch, uploads := in.(*repb.BatchUpdateBlobsRequest); uploads {
+		held := holdingOf(ctx)
+		held.set(int64(proto.Size(batch)))
+		defer held.set(0)
+	}
 	if err := g.admit(ctx); err != nil {
 		return nil, toStatus(err)
 	}
@@ -173,7 +182,15 @@ func (g *gateway) unary(ctx context.Context, in any, _ *grpc.UnaryServerInfo, ha
 	return out, toStatus(err)
 }
 
-func (g *gateway) stream(srv any, call grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+func (g *gateway) stream(
+	srv any, call grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	if info.IsClientStream {
+		upload := &meteredUpload{ServerStream: call, held: holdingOf(call.Context())}
+		call = upload
+		upload.held.set(streamWindow)
+		defer upload.held.set(0)
+	}
 	if err := g.admit(call.Context()); err != nil {
 		return toStatus(err)
 	}

@@ -42,7 +42,7 @@ type receiver struct {
 }
 
 func (g *gateway) newReceiver(r resource) *receiver {
-	v := &receiver{resource: r, gateway: g, plain: spool.New(g.config.Dir, r.Size)}
+	v := &receiver{resource: r, gateway: g, plain: spool.New(g.config.Dir, r.Size).Expect(r.Size)}
 	v.resume(0)
 	return v
 }
@@ -52,7 +52,7 @@ func (v *receiver) resume(offset int64) {
 	v.dropPacked()
 	v.offset, v.passed = offset, 0
 	if v.compressor == repb.Compressor_ZSTD {
-		v.packed = spool.New(v.gateway.config.Dir, 2*v.Size+spool.MemoryBytes)
+		v.packed = spool.New(v.gateway.config.Dir, 2*v.Size+spool.MemoryBytes).Expect(v.Size)
 	}
 }
 

@@ -7,14 +7,19 @@ import (
 	"io"
 
 	"google.golang.org/genproto/googleapis/bytestream"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // Write implements bytestream.ByteStreamServer. What has come of a large upload is kept for a while if its call breaks.
 func (g *gateway) Write(stream bytestream.ByteStream_WriteServer) error {
 	ctx := forCaller(stream.Context())
-	first, err := stream.Recv()
+	messages := &messages{stream: stream}
+	defer messages.recycle()
+	first, err := messages.next()
 	if err != nil {
 		return breakOf(err)
 	}
@@ -30,7 +35,8 @@ func (g *gateway) Write(stream bytestream.ByteStream_WriteServer) error {
 	if err != nil {
 		return err
 	}
-	end, broken, err := pour(stream, first, try)
+	end, broken, err := pour(messages, first, try)
+	messages.recycle()
 	defer try.leave(broken)
 	if err != nil {
 		return err
@@ -47,9 +53,7 @@ func (g *gateway) Write(stream bytestream.ByteStream_WriteServer) error {
 
 // pour writes the data of a call's messages, and returns the offset after the last. broken says that an error is the
 // link's, and not the client's.
-func pour(
-	stream bytestream.ByteStream_WriteServer, message *bytestream.WriteRequest, to io.Writer,
-) (offset int64, broken bool, err error) {
+func pour(messages *messages, message *bytestream.WriteRequest, to io.Writer) (offset int64, broken bool, err error) {
 	name, offset := message.GetResourceName(), message.GetWriteOffset()
 	for {
 		switch {
@@ -62,9 +66,36 @@ func pour(
 		if _, err := to.Write(message.GetData()); err != nil || message.GetFinishWrite() {
 			return offset, false, err
 		}
-		if message, err = stream.Recv(); err != nil {
+		if message, err = messages.next(); err != nil {
 			return 0, !errors.Is(err, io.EOF), breakOf(err)
 		}
+	}
+}
+
+// messages receives those of an upload into gRPC's own buffers, so that its bytes leave no garbage.
+type messages struct {
+	stream grpc.ServerStream
+	lent   *[]byte
+}
+
+// next returns a message whose data lasts until the next call.
+func (m *messages) next() (*bytestream.WriteRequest, error) {
+	const dataField = 10
+	m.recycle()
+	request := new(bytestream.WriteRequest)
+	carrier := &chunk.Carrier{Message: request, Field: dataField, Take: func(length int) []byte {
+		m.lent = mem.DefaultBufferPool().Get(length)
+		return *m.lent
+	}}
+	err := m.stream.RecvMsg(carrier)
+	request.Data = carrier.Data
+	return request, err
+}
+
+func (m *messages) recycle() {
+	if m.lent != nil {
+		mem.DefaultBufferPool().Put(m.lent)
+		m.lent = nil
 	}
 }
 

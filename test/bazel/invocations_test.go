@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/cookiejar"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,17 +62,25 @@ func buildsPage(t *testing.T, w *harness.Workspace) string {
 
 func TestAnActionWithAPositivePriorityGivesWay(t *testing.T) {
 	t.Parallel()
-	c, gate := up(t, "--builders", "1", "--slots", "1", "--schedulers", "1", "--caches", "1"), harness.NewGate(t)
+	c, gate := up(t, "--builders", "1", "--slots", "2", "--schedulers", "1", "--caches", "1"), harness.NewGate(t)
 	ci, engineer := open(t, c), open(t, c)
-	request := &repb.ExecuteRequest{
-		ActionDigest: ci.dice(gate.Command(), &repb.Action{}), ExecutionPolicy: &repb.ExecutionPolicy{Priority: 1},
+	var streams []repb.Execution_ExecuteClient
+	for range 2 {
+		stream, err := ci.Execute(ci.ctx, &repb.ExecuteRequest{
+			ActionDigest: ci.dice(gate.Command(), &repb.Action{}), ExecutionPolicy: &repb.ExecutionPolicy{Priority: 1},
+		})
+		harness.Check(t, err)
+		streams = append(streams, stream)
 	}
-	stream, err := ci.Execute(ci.ctx, request)
-	harness.Check(t, err)
-	first := gate.AwaitArrival()
-	engineer.run(engineer.dice("", &repb.Action{})) // on the only slot, and for the same user
-	harness.AwaitDeath(t, first)
-	gate.AwaitArrival()
-	gate.Open()
-	ci.await(stream, nil)
+	harness.Await(t, "CI to fill the slots", func() bool { return len(gate.Waiting()) == 2 })
+	first := gate.Waiting()
+	engineer.run(engineer.dice("", &repb.Action{})) // of the same user, so no fair share helps it
+	harness.Await(t, "the stopped action to run again", func() bool {
+		now := gate.Waiting()
+		return len(now) == 2 && !slices.Equal(now, first)
+	})
+	gate.ReleaseAll()
+	for _, stream := range streams {
+		ci.await(stream, nil)
+	}
 }

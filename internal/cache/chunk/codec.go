@@ -33,6 +33,8 @@ type Carrier struct {
 	Message proto.Message // gets the other fields
 	Field   protowire.Number
 	Data    []byte // a Buffer, which is taken when needed if there is none, and cut to the field's length
+	// Take, if not nil, gives Data instead, for a field of any length.
+	Take func(length int) []byte
 }
 
 // Codec is gRPC's own, but also decodes into a *Carrier.
@@ -56,7 +58,12 @@ func (c Codec) Unmarshal(data mem.BufferSlice, into any) error {
 		head, number, length, err := readHead(reader)
 		var value []byte
 		switch {
-		case err != nil, length > uint64(reader.Remaining()), number == carrier.Field && length > Bytes:
+		case err != nil, length > uint64(reader.Remaining()):
+			return errCarried
+		case number == carrier.Field && carrier.Take != nil:
+			carrier.Data = carrier.Take(int(length))
+			value = carrier.Data
+		case number == carrier.Field && length > Bytes:
 			return errCarried
 		case number == carrier.Field:
 			if carrier.Data == nil {

@@ -22,13 +22,24 @@ var ErrTooLong = errors.New("too many bytes")
 type Spool struct {
 	dir         string
 	size, limit int64
+	memory      int64 // the most that it holds without a file
 	sum         hash.Hash
 	held        []byte
 	file        *os.File
 }
 
 // New returns a Spool for at most limit bytes, which makes its file in dir.
-func New(dir string, limit int64) *Spool { return &Spool{dir: dir, limit: limit, sum: sha256.New()} }
+func New(dir string, limit int64) *Spool {
+	return &Spool{dir: dir, limit: limit, memory: MemoryBytes, sum: sha256.New()}
+}
+
+// Expect spares a new Spool the memory for the first bytes of a blob that will need a file anyway.
+func (s *Spool) Expect(size int64) *Spool {
+	if size > MemoryBytes {
+		s.memory = 0
+	}
+	return s
+}
 
 // Write leaves the Spool as it was with ErrTooLong, and unusable with any other error.
 func (s *Spool) Write(data []byte) (int, error) {
@@ -36,7 +47,7 @@ func (s *Spool) Write(data []byte) (int, error) {
 		return 0, ErrTooLong
 	}
 	s.size += int64(len(data))
-	if s.sum.Write(data); s.size <= MemoryBytes {
+	if s.sum.Write(data); s.size <= s.memory {
 		s.held = append(s.held, data...)
 		return len(data), nil
 	}

@@ -1,0 +1,34 @@
+# A gateway's bytes in flight
+
+**Problem.** A gateway grew by 1.8 GB from 100 uploads of 8 MiB while the leader was paused. Each download held six chunks of 2 MiB or more for as long as its client stalled. A cache node already [bounds both directions](limits.md).
+
+## Uploads
+
+gRPC reads up to a window of 8 MiB for each call, whether or not the call takes it.
+
+| option | verdict |
+| --- | --- |
+| A small window | Bazel sends 16 KiB at a time, so 64 KiB would give one upload about 1 MB/s at a round trip of 60 ms. And it bounds nothing, since a user may have 32,768 calls. |
+| A limit on a connection's calls | Most calls only wait for an action. |
+| Set a window aside for each upload, and refuse the rest | A slow link would be refused for buffers that are empty, and Bazel tries again for only 3 s. |
+| **Stop reading the connection** | Chosen. TCP then holds the client back. |
+
+gRPC does not say how much it holds. But a call that waits in `Recv` has taken all but a part of one message, so only the others count, each as a whole window. Those need nothing from their connection to get on, so not reading it cannot deadlock.
+
+That alone was not enough. The rest was garbage from decoding each message, which the collector leaves for long because of the gateway's ballast, and the first mebibyte of each spool. Messages now go into gRPC's pooled buffers, and a large blob goes to its file from the first byte. I measured those two changes only together.
+
+| 100 uploads of 8 MiB on one connection: growth in MiB, single runs | the leader is paused | it is not |
+| --- | --- | --- |
+| 0.9 | about 1,800 | 560 to 840 |
+| the connection is not read | 681 | 698 |
+| and no garbage is left | 265 | 190 |
+
+## Downloads
+
+A download takes room for each chunk, in order of arrival, and reads ahead only while nobody waits. That does not help if the holders have stalled: a client that reads 300 downloads one after another would wait for one that waits for the others. Ending a stalled download would turn a pause into a failure.
+
+So a download that has sent nothing for 0.5 s, while another waits, drops its chunks. It fetches the same chunk again when its client goes on. The digest covers the bytes as they were sent. With 300 stalled downloads of 32 MiB, the gateway grew by 343 MiB, against 3,936 before.
+
+## Not counted
+
+Answers of under 512 KiB and those of `BatchReadBlobs`, of 3 MiB at most, wait in gRPC without a bound if their client stalls.
