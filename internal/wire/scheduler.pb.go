@@ -178,7 +178,7 @@ type SubmitRequest struct {
 	RecipeFile uint64   `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // a hash of its absolute path, or 0. It only guides the search for earlier runs
 	Returns    bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"`                          // after a refusal, so that its place in line is worth keeping
 	Waits      bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`                              // for the result, so that the answer may wait a moment for a build that is all hits
-	// Microseconds for which to keep the build, if that is less than the retention time; or 0. A repeated key changes nothing.
+	// Microseconds for which to keep the build, if that is less than the retention time; or 0.
 	Retain        int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

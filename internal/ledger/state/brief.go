@@ -61,6 +61,11 @@ func (a *application) periodFor(fact *wire.BuildAccepted) (_ content.Period, sta
 	return period, backdate == 0 || backdate >= period.Oldest()
 }
 
+// asksLonger reports whether a repeated key asks for more time than its build is kept for.
+func asksLonger(repeat *wire.BuildAccepted, build *wire.Build) bool {
+	return build.GetKeptFor() > 0 && (repeat.GetKeptFor() == 0 || repeat.GetKeptFor() > build.GetKeptFor())
+}
+
 // backdateIn returns the earliest that some receipts have, or 0.
 func backdateIn(receipts []*wire.Receipt) (earliest content.Period) {
 	for _, receipt := range receipts {

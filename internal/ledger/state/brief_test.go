@@ -70,3 +70,10 @@ func TestBackdatedReceiptsCountOnlyWhereTheyAreLateEnough(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatedKeyIsNotPromisedMoreTimeThanItsBuildHas(t *testing.T) {
+	play(t, append(hours(0, present), []turn{
+		{acceptedFor(oneDay), Recorded}, {acceptedFor(oneDay), Repeated}, {acceptedFor(time.Hour), Repeated},
+		{acceptedFor(2 * oneDay), Differs}, {acceptedFor(0), Differs},
+	}...), func(*testing.T, *State, []Outcome) {})
+}

@@ -152,7 +152,7 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 
 func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	switch build := a.build(fact.GetId()); {
-	case build != nil && !proto.Equal(build.GetRequest(), fact.GetRequest()):
+	case build != nil && (!proto.Equal(build.GetRequest(), fact.GetRequest()) || asksLonger(fact, build)):
 		return Outcome{Verdict: Differs, Build: build}
 	case a.stale(fact.GetReceipts()): // also of a repeat, since the client goes on to vouch for its upload
 		return Outcome{Verdict: Stale}
