@@ -331,7 +331,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a step that gets no more memory", "internal/dispatcher/report.go",
-		"d.giveMore(t, a, report),", "false,",
+		"d.giveMore(t, a, report):", "false:",
 		farmStorms,
 	},
 	{
