@@ -18,11 +18,16 @@ func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
 	if update.Left > 0 {
 		c.dispatcher.SetLeft(b.id, update.Left)
 	}
-	c.counts.Wants += len(update.Wants)
+	c.counts.Wants += len(update.Wants) + step.CountMembers(update.Groups)
 	c.counts.Hints += len(update.Upcoming)
-	if wants := o.repeatFailures(b, update.Wants); len(wants) > 0 {
+	wants, groups := update.Wants, update.Groups
+	if len(b.failed) > 0 {
+		wants, groups = o.repeatFailures(b, slices.Collect(step.AllWants(wants, groups))), nil
+	}
+	if len(wants)+len(groups) > 0 {
 		b.wanted = true
 		c.dispatcher.Want(b.id, wants)
+		c.dispatcher.WantGroups(b.id, groups)
 	}
 	if len(update.Upcoming) > 0 {
 		c.dispatcher.Expect(b.id, update.Upcoming)
@@ -32,9 +37,6 @@ func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
 
 // repeatFailures answers the wants whose steps have failed for the build already, and returns the others.
 func (o *Owner) repeatFailures(b *build, wants []step.Want) (others []step.Want) {
-	if len(b.failed) == 0 {
-		return wants
-	}
 	var answers []*step.Answer
 	for _, want := range wants {
 		if answer := b.failed[want.ID]; answer != nil {

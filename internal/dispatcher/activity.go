@@ -21,8 +21,8 @@ func (in *inspector) CountStoring() map[string]int {
 	counts := map[*build]int{}
 	in.storing = slices.DeleteFunc(in.storing, func(t *task) bool {
 		if t.listedStoring = t.state == running && len(t.attempts) > 0 && t.isStoring(); t.listedStoring {
-			for _, w := range t.waiters {
-				counts[w.build] += count(!w.build.dropped)
+			for b := range t.builds {
+				counts[b] += count(!b.dropped)
 			}
 		}
 		return !t.listedStoring

@@ -207,7 +207,7 @@ func (wd *watchdog) backUp(a *attempt) {
 	if _, next := line.Next(); line.WaitsAbove(wire.Batch) || next != nil && t.attended == 0 { // paced steps are not in turn
 		return
 	}
-	if !slices.ContainsFunc(t.waiters, func(w waiter) bool { return wd.holdsUp(a, w.build) }) {
+	if !t.hasBuild(func(b *build) bool { return wd.holdsUp(a, b) }) {
 		return
 	}
 	share := t.keenest().shareIn(t.pool)

@@ -20,6 +20,7 @@ type board struct {
 	builds           map[string]*build
 	attended         int     // those of them that are above batch
 	storing          []*task // see activity.go
+	buildSerial      uint64  // of the latest
 	toAnswer         []*build
 	orphans          []*task // adopted from an earlier leader, oldest first
 	toDecline        []*task // of loans, that are parked
@@ -41,7 +42,9 @@ func (bd *board) AddBuild(id, user string, priority wire.Priority, inherited boo
 func (bd *board) Backdate(id string, period content.Period) { bd.builds[id].backdate = period }
 
 func (bd *board) newBuild(id, user string, inherited bool) *build {
-	return &build{id: id, user: user, inherited: inherited, added: bd.now, timing: &wire.Timing{}}
+	bd.buildSerial++
+	return &build{serial: bd.buildSerial, id: id, user: user, inherited: inherited, added: bd.now,
+		timing: &wire.Timing{}}
 }
 
 // DropBuild withdraws a build's wants, and stops the steps that no other needs.
@@ -59,7 +62,7 @@ func (bd *board) DropBuild(id string) {
 	for _, s := range b.shares {
 		s.Close()
 	}
-	for _, t := range b.tasks {
+	for _, t := range b.allTasks() {
 		t.countWaiter(b, -1)
 		bd.release(b, t)
 	}
@@ -180,22 +183,22 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 }
 
 func (bd *board) addWaiter(t *task, b *build, want step.Want) {
-	remaining, asked := want.Remaining, want.Command.Handling()
-	if t.needed == 0 {
-		t.least, t.most = asked.Memory, asked.Memory
+	remaining, joiner := want.Remaining, waiterFor(b, want, b.chain)
+	if t.groups != nil && joiner.memory != t.most {
+		t.waiters()
 	}
-	bd.require(t, min(t.least, asked.Memory), max(t.most, asked.Memory))
+	if t.needed == 0 {
+		t.least, t.most = joiner.memory, joiner.memory
+	}
+	bd.require(t, min(t.least, joiner.memory), max(t.most, joiner.memory))
 	bd.noteFetch(t, b, want)
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
-	joiner := waiter{
-		build: b, after: b.chain, label: want.Label(), memory: asked.Memory, attempts: int8(asked.Retries + 1),
-	}
 	if joiner.missed = int8(t.failed); bd.resumes(b) {
 		joiner.missed, joiner.attempts = 0, max(joiner.attempts-int8(t.uncounted), 1)
 	}
-	t.waiters = append(t.waiters, joiner)
+	t.listed = append(t.listed, joiner)
 	b.inLine.waiting += count(t.state.waiting())
 	t.countWaiter(b, 1)
 	b.tasks = append(b.tasks, t)
@@ -245,9 +248,12 @@ func (bd *board) setState(t *task, state taskState) {
 	}
 	bd.countQueued(t.pool, count(state == queued)-count(t.state == queued))
 	if change := count(state == running) - count(t.state == running); change != 0 {
-		for _, w := range t.waiters {
-			if w.build.running += change; change > 0 {
-				w.build.noteStarted(t)
+		if t.due = 0; change > 0 && t.usual > 0 && len(t.attempts) > 0 {
+			t.due = t.attempts[0].started + t.usual
+		}
+		for b := range t.builds {
+			if b.running += change; change > 0 {
+				b.noteStarted(t)
 			}
 		}
 	}
@@ -285,9 +291,9 @@ func (bd *board) enqueue(t *task) {
 	}
 	bd.setState(t, queued)
 	for p := range t.hosts {
-		for _, w := range t.waiters {
-			if !w.build.dropped {
-				w.build.shareIn(p).Add([]claim{{Step: t, Remaining: t.remaining}})
+		for b := range t.builds {
+			if !b.dropped {
+				b.shareIn(p).Add([]claim{{Step: t, Remaining: t.remaining}})
 			}
 		}
 	}
@@ -320,8 +326,8 @@ func (bd *board) conclude(t *task, answer step.Answer) {
 			answer.Failure.Builder = t.run.Builder
 		}
 	}
-	for _, w := range t.waiters {
-		bd.answer(w.build, &answer)
+	for b := range t.builds {
+		bd.answer(b, &answer)
 	}
 	t.tellGuesses(answer.Entry)
 	bd.end(t)
@@ -353,5 +359,6 @@ func (bd *board) end(t *task) {
 			bd.forgetCounts(t.id)
 		}
 	}
-	t.spec, t.inputs, t.waiters, t.fetch = nil, nil, nil, nil
+	t.leaveGroups()
+	t.spec, t.inputs, t.listed, t.fetch = nil, nil, nil, nil
 }

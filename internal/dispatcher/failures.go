@@ -33,8 +33,9 @@ func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
 	if (bd.takeover.unheard || !bd.gave(a.name)) && !t.tentative {
 		bd.takeover.noteFailure(t, failure, bd.now)
 	}
-	again := slices.ContainsFunc(t.waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries() })
-	spent := slices.DeleteFunc(slices.Clone(t.waiters), func(w waiter) bool {
+	waiters := t.waiters()
+	again := slices.ContainsFunc(waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries() })
+	spent := slices.DeleteFunc(slices.Clone(waiters), func(w waiter) bool {
 		return w.build.dropped || again && t.failed-int(w.missed) <= w.retries()
 	})
 	bd.recordFailure(t.taskKey, failure, spent...)
@@ -65,10 +66,10 @@ func (bd *board) failOne(b *build, t *task, failure *step.Failure) {
 // whether other users wait for the step too. Then only that user's builds fail, and it runs again for the rest.
 func (bd *board) sparesOthers(t *task, user []byte, failure *step.Failure) bool {
 	isOther := func(w waiter) bool { return !w.build.dropped && w.build.user != string(user) }
-	if len(user) == 0 || !slices.ContainsFunc(t.waiters, isOther) {
+	if len(user) == 0 || !slices.ContainsFunc(t.waiters(), isOther) {
 		return false
 	}
-	for _, w := range slices.Clone(t.waiters) {
+	for _, w := range slices.Clone(t.waiters()) {
 		if !w.build.dropped && !isOther(w) {
 			bd.failOne(w.build, t, failure)
 		}

@@ -251,9 +251,9 @@ func (w *shareWarrant) allows(a *attempt, chosen []*attempt) bool {
 	if a.share.Priority() == wire.Batch { // as for any other stop of a batch step
 		surplus -= a.slots - 1
 	}
-	protects := func(by waiter) bool {
-		return !by.build.dropped && (by.build.priority > priority || by.build.user == w.claimer.User().Name)
+	protects := func(b *build) bool {
+		return !b.dropped && (b.priority > priority || b.user == w.claimer.User().Name)
 	}
 	return w.isBeyondShare(held) && (a.share.Priority() == priority || a.share.Priority() < priority && surplus > 0) &&
-		!slices.ContainsFunc(a.task.waiters, protects)
+		!a.task.hasBuild(protects)
 }

@@ -111,7 +111,7 @@ func (in *inspector) whyHeld(b *build) *wire.Wait {
 // that has yet to ask again after a failover: one more download harms nobody.
 func (bd *board) failFetch(t *task, a *attempt, tried []byte, failure *step.Failure) {
 	failure.Builder = a.builder.Name
-	for _, w := range slices.Clone(t.waiters) {
+	for _, w := range slices.Clone(t.waiters()) {
 		if w.build.dropped || t.state == ended {
 			continue
 		}

@@ -50,5 +50,5 @@ func (bd *board) recognize(wants []step.Want) []*task {
 }
 
 func (t *task) isWantedBy(b *build) bool {
-	return slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.build == b })
+	return t.hasBuild(func(other *build) bool { return other == b })
 }

@@ -219,7 +219,7 @@ func (tm *term) takeRoom(l *loan, b *builder, size fleet.Size) {
 func (bd *board) occupyFor(l *loan, s *share, request message.LoanRequest) {
 	t := &task{
 		taskKey: taskKey{lent: true}, loan: l, state: running, spec: request.Task, pool: s.Build.pool, created: bd.now,
-		remaining: request.Remaining, backedUp: request.NoBackup, waiters: []waiter{{build: s.Build.build}},
+		remaining: request.Remaining, backedUp: request.NoBackup, listed: []waiter{{build: s.Build.build}},
 	}
 	if t.countWaiter(s.Build.build, 1); t.spec != nil {
 		t.id, t.need, l.room.families = t.spec.ID, needOf(t.spec.Command), t.spec.Families

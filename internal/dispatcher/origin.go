@@ -16,7 +16,7 @@ func (a *attempt) originNow() *wire.Origin {
 	origin, builds := &wire.Origin{Step: a.origin.GetStep()}, slices.Clone(a.origin.GetBuilds())
 	if t := a.task; t != nil && t.spec != nil {
 		origin.Step = []byte(step.Shorten(t.spec.Name, nameBytes))
-		for _, w := range t.waiters {
+		for _, w := range t.waiters() {
 			if !w.build.dropped {
 				builds = append(builds, w.build.id)
 			}

@@ -12,8 +12,9 @@ import (
 
 // inLine is what a build keeps so that Queues need not walk its steps.
 type inLine struct {
-	waiting int // tasks
-	first   int // none of the build's tasks before this one is waiting
+	waiting    int // tasks
+	first      int // none of the build's tasks before this one is waiting
+	firstGroup int // likewise
 }
 
 func (s taskState) waiting() bool {
@@ -28,10 +29,10 @@ func (bd *board) countWaiting(t *task, next taskState) {
 	if change == 0 {
 		return
 	}
-	for _, w := range t.waiters {
-		w.build.inLine.waiting += change
+	for b := range t.builds {
+		b.inLine.waiting += change
 		if t.state == running {
-			w.build.inLine.first = 0 // it is back in line
+			b.inLine.first, b.inLine.firstGroup = 0, 0 // it is back in line
 		}
 	}
 }
@@ -40,12 +41,21 @@ func (in *inspector) longestWait(b *build) time.Duration {
 	if b.inLine.waiting == 0 {
 		return 0
 	}
-	for ; b.inLine.first < len(b.tasks); b.inLine.first++ {
-		if t := b.tasks[b.inLine.first]; t.state.waiting() {
-			return in.now - max(t.created, b.added)
+	since, line := in.now, &b.inLine
+	for ; line.first < len(b.tasks); line.first++ {
+		if t := b.tasks[line.first]; t.state.waiting() {
+			since = t.created
+			break
 		}
 	}
-	return 0
+	for ; line.firstGroup < len(b.groups); line.firstGroup++ {
+		tasks := b.groups[line.firstGroup].tasks
+		if at := slices.IndexFunc(tasks, func(t *task) bool { return t != nil && t.state.waiting() }); at >= 0 {
+			since = min(since, tasks[at].created)
+			break
+		}
+	}
+	return in.now - max(since, b.added)
 }
 
 // Queues describes each user's unfinished builds. It leaves the status unset.
@@ -100,8 +110,8 @@ func (in *inspector) Storing(buildID string) (steps int) {
 
 // lengthenChains is told how long a task's process ran.
 func (t *task) lengthenChains(run time.Duration) {
-	for _, w := range t.waiters {
-		w.build.chain = max(w.build.chain, w.after+run)
+	for b, after := range t.builds {
+		b.chain = max(b.chain, after+run)
 	}
 }
 

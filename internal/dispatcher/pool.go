@@ -21,6 +21,7 @@ type pool = fleet.Pool[builderWork, poolWork]
 
 // poolWork is the steps that wait for a pool.
 type poolWork struct {
+	groups           map[*step.Group]*group
 	tasks            int // that have not ended
 	queue            queue.Queue[*task, *buildInPool]
 	queued           int
@@ -94,7 +95,7 @@ func (bd *board) park(t *task) {
 	if t.lent {
 		bd.toDecline = append(bd.toDecline, t)
 	}
-	for _, w := range t.waiters {
+	for _, w := range t.waiters() {
 		w.build.noteParked(t)
 	}
 }

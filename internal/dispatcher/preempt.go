@@ -24,12 +24,17 @@ type preemptor struct{ *estimator }
 
 // keenest returns the build with the highest priority of those that need t, or nil.
 func (t *task) keenest() (best *build) {
-	for _, w := range t.waiters {
-		if !w.build.dropped && (best == nil || w.build.priority > best.priority) {
-			best = w.build
+	for b := range t.builds {
+		if !b.dropped && (best == nil || b.isKeenerThan(best)) {
+			best = b
 		}
 	}
 	return best
+}
+
+// isKeenerThan puts the older of two builds of one priority first, so that the order of waiters decides nothing.
+func (b *build) isKeenerThan(other *build) bool {
+	return b.priority > other.priority || b.priority == other.priority && b.serial < other.serial
 }
 
 // charge moves the attempt's slots to a share.

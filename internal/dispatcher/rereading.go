@@ -64,8 +64,8 @@ func (d delays) exceeded(p *pool, waited time.Duration) *step.Failure {
 // absolveFiles is for a run that succeeded or lasted. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
 func (t *task) absolveFiles() {
 	t.delays.byFile = nil
-	for _, w := range t.waiters {
-		w.build.delays.byFile = nil
+	for b := range t.builds {
+		b.delays.byFile = nil
 	}
 }
 
@@ -94,7 +94,7 @@ func (rs *restarter) awaitRereading(p *pool, elapsed time.Duration) {
 		if failure := t.delays.exceeded(p, rs.now-t.since); failure != nil {
 			rs.conclude(t, step.Answer{Failure: failure})
 		}
-		for _, w := range slices.Clone(t.waiters) {
+		for _, w := range slices.Clone(t.waiters()) {
 			if b := w.build; !b.dropped && !b.restarting {
 				if failure := b.delays.exceeded(p, rs.waited(b, t)); failure != nil {
 					rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, failure)

@@ -27,7 +27,7 @@ func (rs *restarter) restartStranded(p *pool) {
 		if t.state != parked || rs.now-t.since < strandedAfter || p.Platform.Holding(t.need) == nil {
 			continue
 		}
-		for _, w := range slices.Clone(t.waiters) {
+		for _, w := range slices.Clone(t.waiters()) {
 			b, behaviour, needs := w.build, rs.leastBehaviour(w.build, p), w.build.needsWith(t)
 			switch to := rs.refuge(t, behaviour, needs); {
 			case b.dropped || b.restarting:
@@ -104,7 +104,7 @@ func (rs *restarter) Restarted(fact *wire.BuildRestarted, image *wire.PlatformIm
 // withdraw answers some of one build's wants with a failure or with nothing, and stops the steps that no other needs.
 func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failure) {
 	b.parked, b.started, b.inLine.first = slices.DeleteFunc(b.parked, chosen), slices.DeleteFunc(b.started, chosen), 0
-	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
+	b.tasks = slices.DeleteFunc(b.allTasks(), func(t *task) bool {
 		if !chosen(t) {
 			return false
 		}
@@ -116,7 +116,7 @@ func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failu
 		bd.answer(b, answer)
 		b.inLine.waiting -= count(t.state.waiting())
 		b.running -= count(t.state == running)
-		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
+		t.listed = slices.DeleteFunc(t.listed, func(w waiter) bool { return w.build == b })
 		t.countWaiter(b, -1)
 		bd.release(b, t)
 		return true

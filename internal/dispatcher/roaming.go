@@ -71,6 +71,10 @@ func (bd *board) welcomeRoamers(p *pool) {
 // claimRoamers puts b's waiting steps in line in p, if they roam there.
 func (bd *board) claimRoamers(b *build, p *pool) {
 	var claims []claim
+	roams := func(t *task) bool { return t != nil && t.roams }
+	if slices.ContainsFunc(b.groups, func(g *group) bool { return slices.ContainsFunc(g.tasks, roams) }) {
+		b.allTasks()
+	}
 	for _, t := range b.tasks {
 		switch {
 		case !t.roams || t.pool.Platform != p.Platform || !t.runsOn(p.Image):

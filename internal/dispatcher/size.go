@@ -62,7 +62,7 @@ func (bd *board) requireAnew(t *task) {
 		return
 	}
 	least, most := int64(step.MaxMemory), int64(0)
-	for _, w := range t.waiters {
+	for _, w := range t.waiters() {
 		if !w.build.dropped {
 			least, most = min(least, w.memory), max(most, w.memory)
 		}

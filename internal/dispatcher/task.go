@@ -46,7 +46,11 @@ type task struct {
 	roams     bool          // see roaming.go
 	needed    int           // waiters that are not dropped
 	attended  int           // those of them that are above batch
-	waiters   []waiter      // dropped builds stay in the list
+	failed    int           // runs that have failed by themselves
+	retried   bool          // it has had more than one attempt
+	due       time.Duration // when its first attempt should end, while it runs, or 0 if that is not known
+	listed    []waiter      // but for the heirs of its groups: see waiters. Dropped builds stay in the list
+	groups    []membership
 	remaining time.Duration // the longest that a build has given
 	fetch     *fetching     // nil for a step of another kind
 	pool      *pool
@@ -73,9 +77,8 @@ type task struct {
 	loan        *loan      // if it is lent
 	heldFailure func()     // takes the failure of one twin, once the other has ended
 	awaited     *builder   // for whose slot it was set aside, since that one has its inputs
-	failed      int        // runs that have failed by themselves
-	failedOn    []string   // the builder of each of those
-	uncounted   int        // more of those, under earlier leaders, which count only for inherited builds
+	failedOn    []string   // the builder of each failed run
+	uncounted   int        // more failed runs, under earlier leaders, which count only for inherited builds
 	losses      int        // attempts that their builder did not see through
 	handBacks   int        // attempts whose builder left in order
 	cohort      *cohort    // of its latest loss, from halveAfterLosses on
@@ -102,6 +105,11 @@ type waiter struct {
 	missed   int8          // failed runs before it came
 }
 
+func waiterFor(b *build, want step.Want, after time.Duration) waiter {
+	asked := want.Command.Handling()
+	return waiter{build: b, after: after, label: want.Label(), memory: asked.Memory, attempts: int8(asked.Retries + 1)}
+}
+
 func (w waiter) retries() int { return int(w.attempts) - 1 }
 
 // isUnderWay reports whether a run of t has yet to be reported.
@@ -111,6 +119,7 @@ func (t *task) isUnderWay() bool {
 
 type build struct {
 	id, user         string
+	serial           uint64
 	invocation       string // its name, if it is one: see AddInvocation
 	priority         wire.Priority
 	heir             *build  // see Bequeath
@@ -131,7 +140,8 @@ type build struct {
 	stranded         delays         // of the wait that it ends
 	delays           delays         // before its new starts
 	shares           []*share
-	tasks            []*task
+	tasks            []*task // but for those of its groups: see allTasks
+	groups           []*group
 	running          int
 	left             int             // see SetLeft
 	started          []*task         // all that are running, and some that were

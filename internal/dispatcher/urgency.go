@@ -59,7 +59,7 @@ type pace struct {
 
 // noteRunning takes a step that the build waits for, and that has just started or been joined.
 func (p *pace) noteRunning(t *task) {
-	if t.usual == 0 || len(t.attempts) == 0 {
+	if t.due > 0 && t.due <= p.ends && p.longest.state == running || t.usual == 0 || len(t.attempts) == 0 {
 		return
 	}
 	if started := t.attempts[0].started; started+t.usual > p.ends || p.longest.state != running {
@@ -88,7 +88,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	forSlots := pc.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
 	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
 	u.stake = t.stake(u.slack)
-	u.unhurried = u.bulky && u.stake == 0 && s.Len() > 2*p.Slots && len(t.waiters) == 1 && s.Priority() != wire.Urgent
+	u.unhurried = u.bulky && u.stake == 0 && s.Len() > 2*p.Slots && t.needed == 1 && s.Priority() != wire.Urgent
 	if t.lent || s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
 		u.slack = 0
 	}
@@ -115,8 +115,8 @@ func mispaces(p *pool) bool {
 
 // pacemaker returns the build that first wanted t. All that inherit its rebuild keep its pace, or they would multiply it.
 func (t *task) pacemaker(s *share) *build {
-	if len(t.waiters) > 0 && !t.waiters[0].build.dropped {
-		return t.waiters[0].build
+	if len(t.listed) > 0 && !t.listed[0].build.dropped {
+		return t.listed[0].build
 	}
 	return s.Build.build
 }

@@ -31,7 +31,7 @@ func (b *build) noteStarted(t *task) {
 	if len(b.started) > 2*b.running+slack {
 		b.started = slices.DeleteFunc(b.started, func(t *task) bool { return t.state != running })
 	}
-	if t.run == nil || t.run.Attempts <= 1 || !slices.Contains(b.started, t) {
+	if !t.retried || !slices.Contains(b.started, t) {
 		b.started = append(b.started, t)
 	}
 }
@@ -70,7 +70,7 @@ func (t *task) beginRun(b *builder, now time.Duration) *step.Run {
 	t.clockRun(now)
 	run := &step.Run{Builder: b.Name, Attempts: 1, Earlier: t.tried}
 	if t.run != nil {
-		run.Attempts += t.run.Attempts
+		run.Attempts, t.retried = run.Attempts+t.run.Attempts, t.run.Attempts > 0
 	}
 	t.run = run
 	return run

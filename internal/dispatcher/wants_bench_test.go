@@ -14,11 +14,24 @@ import (
 // BenchmarkInheritedRebuild has builds join a rebuild that another has begun, and then runs it to its end.
 // It reports the time for each want, in joining and from then on. The second includes the steps' own cost.
 func BenchmarkInheritedRebuild(b *testing.B) {
-	const steps, builds, page = 30_000, 200, 256
+	for _, builds := range []int{1, 31} {
+		b.Run(fmt.Sprint(builds, " alone"), func(b *testing.B) { benchmarkHeirs(b, builds, false) })
+		b.Run(fmt.Sprint(builds, " in groups"), func(b *testing.B) { benchmarkHeirs(b, builds, true) })
+	}
+}
+
+func benchmarkHeirs(b *testing.B, builds int, inGroups bool) {
+	const steps, page, library = 30_000, 256, 30
 	all := make([]step.Want, steps)
 	for i, place := range rand.Perm(steps) {
 		all[place] = wide(fmt.Sprint("objects/", i, ".o"), 1)
 		all[place].Remaining = time.Duration(steps-place) * time.Microsecond
+	}
+	var groups []step.GroupWant
+	shuffled := slices.Clone(all)
+	rand.Shuffle(steps, func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	for wants := range slices.Chunk(shuffled, library) {
+		groups = append(groups, step.GroupWant{Group: &step.Group{Wants: wants}, Mask: 1<<library - 1})
 	}
 	var joining, running time.Duration
 	for b.Loop() {
@@ -31,6 +44,10 @@ func BenchmarkInheritedRebuild(b *testing.B) {
 		for i := range builds {
 			id := fmt.Sprint(i)
 			f.submit(id, id)
+			if inGroups && i > 0 {
+				f.WantGroups(id, groups)
+				continue
+			}
 			for wants := range slices.Chunk(all, page) {
 				f.Want(id, wants)
 			}

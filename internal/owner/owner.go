@@ -39,18 +39,20 @@ type Owner struct {
 	cells   []cell
 
 	builds      map[string]*Build
-	recorded    int // wants in the recordings of unfinished builds
+	recorded    int                         // wants in the recordings of unfinished builds
+	groupCells  map[*step.Group][]step.Mask // the members that belong to each cell
 	guesses     guesses
 	invocations invocations
 }
 
 // A cell is the owner's side of one.
 type cell struct {
-	stream    Stream // nil between streams
-	inbox     message.Inbox[*message.Answers]
-	requests  *message.Requests // to send at the next Flush
-	released  []*step.Task      // they go with the next message, or at the next Tick
-	questions message.Questions[message.BuildQuestion, message.BuildReply]
+	stream         Stream // nil between streams
+	inbox          message.Inbox[*message.Answers]
+	requests       *message.Requests // to send at the next Flush
+	released       []*step.Task      // they go with the next message, or at the next Tick
+	releasedGroups []*step.Group
+	questions      message.Questions[message.BuildQuestion, message.BuildReply]
 }
 
 // New returns an Owner that has no build, and no stream.
@@ -128,7 +130,7 @@ func (o *Owner) takeAnswers(number int) {
 // Tick lets time pass.
 func (o *Owner) Tick() {
 	for i := range o.cells {
-		if c := &o.cells[i]; len(c.released) > 0 {
+		if c := &o.cells[i]; len(c.released)+len(c.releasedGroups) > 0 {
 			c.outbox()
 		}
 	}
@@ -146,11 +148,11 @@ func (o *Owner) Flush() {
 			c.outbox().Questions = questions
 		}
 		if c.requests != nil && c.stream != nil {
-			c.requests.Applied, c.requests.Released = o.applied, c.released
+			c.requests.Applied, c.requests.Released, c.requests.ReleasedGroups = o.applied, c.released, c.releasedGroups
 			c.stream.Send(c.requests)
 		}
 		if c.requests != nil {
-			c.requests, c.released = nil, nil
+			c.requests, c.released, c.releasedGroups = nil, nil, nil
 		}
 	}
 }
@@ -191,9 +193,13 @@ func (o *Owner) Audit(offered []step.Audit, expires content.Period) {
 	}
 }
 
-// Release says that no build wants some tasks any longer, so that the streams to the cells can forget them.
-func (o *Owner) Release(tasks []*step.Task) {
+// Release says that no build wants some tasks and groups any longer, so that the streams to the cells can forget them.
+func (o *Owner) Release(tasks []*step.Task, groups []*step.Group) {
 	for i := range o.cells {
-		o.cells[i].released = append(o.cells[i].released, tasks...)
+		c := &o.cells[i]
+		c.released, c.releasedGroups = append(c.released, tasks...), append(c.releasedGroups, groups...)
+	}
+	for _, group := range groups {
+		delete(o.groupCells, group)
 	}
 }

@@ -10,7 +10,7 @@ func (o *Owner) Reroute(routes route.Table) {
 	}
 	cells := make([]cell, routes.Cells())
 	gone := o.cells[copy(cells, o.cells):]
-	o.cells, o.config.Routes = cells, routes
+	o.cells, o.config.Routes, o.groupCells = cells, routes, nil
 	for _, b := range o.builds {
 		b.inCells = nil
 	}

@@ -23,11 +23,11 @@ func (s *ShardOwner) noteReport(report *shard.Report) {
 		n.orders++
 	}
 	kept := *report
-	kept.Updates, kept.Released, kept.Load.Orders = nil, nil, n.orders
+	kept.Updates, kept.Released, kept.ReleasedGroups, kept.Load.Orders = nil, nil, nil, n.orders
 	n.report, n.last = &kept, shard.Report{Serial: kept.Serial, Load: kept.Load}
 	hasWants := false
 	for i := range report.Updates {
-		hasWants = hasWants || len(report.Updates[i].Wants) > 0
+		hasWants = hasWants || report.Updates[i].CountWants() > 0
 	}
 	if n.due || n.pressed || !hasWants || len(kept.Receipts)+len(kept.Stamped) > 0 {
 		n.pressed = true

@@ -133,7 +133,7 @@ func (s *ShardOwner) end(b *shardBuild) {
 
 // HearShard takes the shard's next Report.
 func (s *ShardOwner) HearShard(report *shard.Report) {
-	s.owner.Release(report.Released)
+	s.owner.Release(report.Released, report.ReleasedGroups)
 	stated := s.cells.hasStated(report.Load.Orders)
 	for i := range report.Updates {
 		update := &report.Updates[i]
@@ -142,7 +142,7 @@ func (s *ShardOwner) HearShard(report *shard.Report) {
 		} else if b.assigned {
 			s.update(b, update, stated)
 		}
-		s.toShard.taken += len(update.Wants)
+		s.toShard.taken += update.CountWants()
 	}
 	s.noteReport(report)
 	if taken := s.toShard.taken; taken >= shard.WantsPerReport {
@@ -154,12 +154,12 @@ func (s *ShardOwner) HearShard(report *shard.Report) {
 // update is told whether the cells have had all wants that the shard has stated.
 func (s *ShardOwner) update(b *shardBuild, update *shard.Update, stated bool) {
 	status := update.Status
-	if len(update.Wants)+len(update.Upcoming) > 0 {
+	if len(update.Wants)+len(update.Groups)+len(update.Upcoming) > 0 {
 		shard.NoteAtWork(s.config.AtWork, b.mark, s.toShard.accused)
 	}
 	b.Update(News{
 		Wants: update.Wants, Upcoming: update.Upcoming, Rested: status.Rested && stated, LacksRoom: status.LacksRoom(),
-		Left: status.Progress.Left(),
+		Groups: update.Groups, Left: status.Progress.Left(),
 	})
 	if update.ListsRan {
 		b.Recording.Succeeded(update.Ran)

@@ -16,6 +16,7 @@ const manyRecorded = 1 << 20
 // News is what a build's evaluation has come to since it last said.
 type News struct {
 	Wants    []step.Want
+	Groups   []step.GroupWant
 	Upcoming []step.Upcoming
 	// Rested says that it has asked for all that it waits for. LacksRoom says that it has more to ask, but no memory.
 	Rested, LacksRoom bool
@@ -29,16 +30,17 @@ func (b *Build) Update(news News) {
 	if b.lacksRoom = news.LacksRoom; news.Rested {
 		rest = message.Rested
 	}
-	if len(news.Wants) > 0 {
-		b.wants, o.recorded = b.wants+len(news.Wants), o.recorded+len(news.Wants)
+	if count := len(news.Wants) + step.CountMembers(news.Groups); count > 0 {
+		b.wants, o.recorded = b.wants+count, o.recorded+count
 		b.Recording.Wanted(news.Wants, o.config.Now(), o.recorded > manyRecorded)
+		b.Recording.Inherited(news.Groups, o.config.Now())
 	}
-	wants := o.splitWants(news.Wants)
+	wants, groups := o.splitWants(news.Wants), o.splitGroups(news.Groups)
 	upcoming := route.SplitHints(o.config.Routes, news.Upcoming)
 	for number := range o.cells {
-		if len(wants[number])+len(upcoming[number]) > 0 || news.Rested {
+		if len(wants[number])+len(groups[number])+len(upcoming[number]) > 0 || news.Rested {
 			update := message.BuildUpdate{Build: b.id, Wants: wants[number], Upcoming: upcoming[number], Rest: rest}
-			update.Left = news.Left
+			update.Groups, update.Left = groups[number], news.Left
 			o.cells[number].update(update)
 		}
 	}
@@ -75,4 +77,38 @@ func (b *Build) answer(answers []*step.Answer, now time.Time) {
 
 func (o *Owner) splitWants(wants []step.Want) [][]step.Want {
 	return route.Split(o.config.Routes, wants, func(w step.Want) *step.Task { return w.Task })
+}
+
+// splitGroups finds the cells of a group's members only once.
+func (o *Owner) splitGroups(groups []step.GroupWant) [][]step.GroupWant {
+	if len(o.cells) == 1 {
+		return [][]step.GroupWant{groups}
+	}
+	parts := make([][]step.GroupWant, len(o.cells))
+	for _, g := range groups {
+		for cell, members := range o.cellsOf(g.Group) {
+			if mask := g.Mask & members; mask != 0 {
+				parts[cell] = append(parts[cell], step.GroupWant{Group: g.Group, Mask: mask})
+			}
+		}
+	}
+	return parts
+}
+
+func (o *Owner) cellsOf(group *step.Group) []step.Mask {
+	masks := o.groupCells[group]
+	if masks != nil {
+		return masks
+	}
+	masks = make([]step.Mask, len(o.cells))
+	for place, want := range group.Wants {
+		if want.Task != nil {
+			masks[o.config.Routes.Cell(want.Task)] |= 1 << place
+		}
+	}
+	if o.groupCells == nil {
+		o.groupCells = map[*step.Group][]step.Mask{}
+	}
+	o.groupCells[group] = masks
+	return masks
 }

@@ -3,6 +3,7 @@ package step
 import (
 	"iter"
 	"math/bits"
+	"sync/atomic"
 )
 
 // GroupSize is the most members that a Group has.
@@ -13,6 +14,22 @@ const GroupSize = 64
 type Group struct {
 	// Wants has the members, which have different identities. A place may be empty, and then has no Task.
 	Wants []Want
+
+	labels atomic.Pointer[[]*Label]
+}
+
+// Labels returns those of the members, by their places.
+func (g *Group) Labels() []*Label {
+	if g.labels.Load() == nil {
+		labels := make([]*Label, len(g.Wants))
+		for place, want := range g.Wants {
+			if want.Task != nil {
+				labels[place] = want.Label()
+			}
+		}
+		g.labels.Store(&labels)
+	}
+	return *g.labels.Load()
 }
 
 // A Mask chooses members of a Group by their places.

@@ -94,9 +94,12 @@ type CellRequests struct {
 	Followed    []string           `protobuf:"bytes,7,rep,name=followed,proto3" json:"followed,omitempty"`
 	Questions   []*CellQuestion    `protobuf:"bytes,8,rep,name=questions,proto3" json:"questions,omitempty"`
 	// After this message, both ends forget these tasks.
-	Released      []uint64 `protobuf:"varint,9,rep,packed,name=released,proto3" json:"released,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Released []uint64 `protobuf:"varint,9,rep,packed,name=released,proto3" json:"released,omitempty"`
+	// Groups are numbered and forgotten as tasks are.
+	Groups         []*WantGroup `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`
+	ReleasedGroups []uint64     `protobuf:"varint,21,rep,packed,name=released_groups,json=releasedGroups,proto3" json:"released_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellRequests) Reset() {
@@ -192,6 +195,72 @@ func (x *CellRequests) GetReleased() []uint64 {
 	return nil
 }
 
+func (x *CellRequests) GetGroups() []*WantGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *CellRequests) GetReleasedGroups() []uint64 {
+	if x != nil {
+		return x.ReleasedGroups
+	}
+	return nil
+}
+
+type WantGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Places        uint64                 `protobuf:"fixed64,1,opt,name=places,proto3" json:"places,omitempty"` // one bit for each of the wants
+	Wants         *Wants                 `protobuf:"bytes,2,opt,name=wants,proto3" json:"wants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WantGroup) Reset() {
+	*x = WantGroup{}
+	mi := &file_cell_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WantGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WantGroup) ProtoMessage() {}
+
+func (x *WantGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_cell_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WantGroup.ProtoReflect.Descriptor instead.
+func (*WantGroup) Descriptor() ([]byte, []int) {
+	return file_cell_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WantGroup) GetPlaces() uint64 {
+	if x != nil {
+		return x.Places
+	}
+	return 0
+}
+
+func (x *WantGroup) GetWants() *Wants {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
 type Wants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tasks         []uint64               `protobuf:"varint,1,rep,packed,name=tasks,proto3" json:"tasks,omitempty"`
@@ -203,7 +272,7 @@ type Wants struct {
 
 func (x *Wants) Reset() {
 	*x = Wants{}
-	mi := &file_cell_proto_msgTypes[2]
+	mi := &file_cell_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +284,7 @@ func (x *Wants) String() string {
 func (*Wants) ProtoMessage() {}
 
 func (x *Wants) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[2]
+	mi := &file_cell_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +297,7 @@ func (x *Wants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wants.ProtoReflect.Descriptor instead.
 func (*Wants) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{2}
+	return file_cell_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Wants) GetTasks() []uint64 {
@@ -260,13 +329,15 @@ type BuildWants struct {
 	Upcoming      []*Task                `protobuf:"bytes,4,rep,name=upcoming,proto3" json:"upcoming,omitempty"` // with only a name, a route, a command, an image and some inputs
 	Rest          uint32                 `protobuf:"varint,5,opt,name=rest,proto3" json:"rest,omitempty"`
 	Left          uint32                 `protobuf:"varint,20,opt,name=left,proto3" json:"left,omitempty"` // see message.BuildUpdate
+	Groups        []uint64               `protobuf:"varint,21,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Masks         []uint64               `protobuf:"fixed64,22,rep,packed,name=masks,proto3" json:"masks,omitempty"` // for each, the places of the members that it wants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildWants) Reset() {
 	*x = BuildWants{}
-	mi := &file_cell_proto_msgTypes[3]
+	mi := &file_cell_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +349,7 @@ func (x *BuildWants) String() string {
 func (*BuildWants) ProtoMessage() {}
 
 func (x *BuildWants) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[3]
+	mi := &file_cell_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +362,7 @@ func (x *BuildWants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildWants.ProtoReflect.Descriptor instead.
 func (*BuildWants) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{3}
+	return file_cell_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildWants) GetBuild() string {
@@ -336,6 +407,20 @@ func (x *BuildWants) GetLeft() uint32 {
 	return 0
 }
 
+func (x *BuildWants) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *BuildWants) GetMasks() []uint64 {
+	if x != nil {
+		return x.Masks
+	}
+	return nil
+}
+
 type InvocationWants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -352,7 +437,7 @@ type InvocationWants struct {
 
 func (x *InvocationWants) Reset() {
 	*x = InvocationWants{}
-	mi := &file_cell_proto_msgTypes[4]
+	mi := &file_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +449,7 @@ func (x *InvocationWants) String() string {
 func (*InvocationWants) ProtoMessage() {}
 
 func (x *InvocationWants) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[4]
+	mi := &file_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +462,7 @@ func (x *InvocationWants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvocationWants.ProtoReflect.Descriptor instead.
 func (*InvocationWants) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{4}
+	return file_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InvocationWants) GetId() []byte {
@@ -448,7 +533,7 @@ type GuessWants struct {
 
 func (x *GuessWants) Reset() {
 	*x = GuessWants{}
-	mi := &file_cell_proto_msgTypes[5]
+	mi := &file_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +545,7 @@ func (x *GuessWants) String() string {
 func (*GuessWants) ProtoMessage() {}
 
 func (x *GuessWants) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[5]
+	mi := &file_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +558,7 @@ func (x *GuessWants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuessWants.ProtoReflect.Descriptor instead.
 func (*GuessWants) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{5}
+	return file_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GuessWants) GetGuess() uint64 {
@@ -514,7 +599,7 @@ type OfferedAudits struct {
 
 func (x *OfferedAudits) Reset() {
 	*x = OfferedAudits{}
-	mi := &file_cell_proto_msgTypes[6]
+	mi := &file_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +611,7 @@ func (x *OfferedAudits) String() string {
 func (*OfferedAudits) ProtoMessage() {}
 
 func (x *OfferedAudits) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[6]
+	mi := &file_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +624,7 @@ func (x *OfferedAudits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedAudits.ProtoReflect.Descriptor instead.
 func (*OfferedAudits) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{6}
+	return file_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OfferedAudits) GetOffered() []*OfferedAudit {
@@ -571,7 +656,7 @@ type CellQuestion struct {
 
 func (x *CellQuestion) Reset() {
 	*x = CellQuestion{}
-	mi := &file_cell_proto_msgTypes[7]
+	mi := &file_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +668,7 @@ func (x *CellQuestion) String() string {
 func (*CellQuestion) ProtoMessage() {}
 
 func (x *CellQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[7]
+	mi := &file_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +681,7 @@ func (x *CellQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellQuestion.ProtoReflect.Descriptor instead.
 func (*CellQuestion) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{7}
+	return file_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CellQuestion) GetSerial() uint64 {
@@ -664,7 +749,7 @@ type CellAnswers struct {
 
 func (x *CellAnswers) Reset() {
 	*x = CellAnswers{}
-	mi := &file_cell_proto_msgTypes[8]
+	mi := &file_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +761,7 @@ func (x *CellAnswers) String() string {
 func (*CellAnswers) ProtoMessage() {}
 
 func (x *CellAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[8]
+	mi := &file_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +774,7 @@ func (x *CellAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAnswers.ProtoReflect.Descriptor instead.
 func (*CellAnswers) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{8}
+	return file_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellAnswers) GetApplied() uint64 {
@@ -756,7 +841,7 @@ type StepAnswer struct {
 
 func (x *StepAnswer) Reset() {
 	*x = StepAnswer{}
-	mi := &file_cell_proto_msgTypes[9]
+	mi := &file_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +853,7 @@ func (x *StepAnswer) String() string {
 func (*StepAnswer) ProtoMessage() {}
 
 func (x *StepAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[9]
+	mi := &file_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +866,7 @@ func (x *StepAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepAnswer.ProtoReflect.Descriptor instead.
 func (*StepAnswer) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{9}
+	return file_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepAnswer) GetId() []byte {
@@ -851,7 +936,7 @@ type StepRun struct {
 
 func (x *StepRun) Reset() {
 	*x = StepRun{}
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +948,7 @@ func (x *StepRun) String() string {
 func (*StepRun) ProtoMessage() {}
 
 func (x *StepRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +961,7 @@ func (x *StepRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRun.ProtoReflect.Descriptor instead.
 func (*StepRun) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{10}
+	return file_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepRun) GetBuilder() string {
@@ -952,7 +1037,7 @@ type StepStart struct {
 
 func (x *StepStart) Reset() {
 	*x = StepStart{}
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1049,7 @@ func (x *StepStart) String() string {
 func (*StepStart) ProtoMessage() {}
 
 func (x *StepStart) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1062,7 @@ func (x *StepStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStart.ProtoReflect.Descriptor instead.
 func (*StepStart) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{11}
+	return file_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepStart) GetId() []byte {
@@ -1005,7 +1090,7 @@ type CellDelivery struct {
 
 func (x *CellDelivery) Reset() {
 	*x = CellDelivery{}
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1102,7 @@ func (x *CellDelivery) String() string {
 func (*CellDelivery) ProtoMessage() {}
 
 func (x *CellDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1115,7 @@ func (x *CellDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellDelivery.ProtoReflect.Descriptor instead.
 func (*CellDelivery) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{12}
+	return file_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellDelivery) GetBuild() []byte {
@@ -1066,7 +1151,7 @@ type BuildActivity struct {
 
 func (x *BuildActivity) Reset() {
 	*x = BuildActivity{}
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1163,7 @@ func (x *BuildActivity) String() string {
 func (*BuildActivity) ProtoMessage() {}
 
 func (x *BuildActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1176,7 @@ func (x *BuildActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildActivity.ProtoReflect.Descriptor instead.
 func (*BuildActivity) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{13}
+	return file_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuildActivity) GetBuild() string {
@@ -1140,7 +1225,7 @@ type CellReply struct {
 
 func (x *CellReply) Reset() {
 	*x = CellReply{}
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1237,7 @@ func (x *CellReply) String() string {
 func (*CellReply) ProtoMessage() {}
 
 func (x *CellReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1250,7 @@ func (x *CellReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReply.ProtoReflect.Descriptor instead.
 func (*CellReply) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{14}
+	return file_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellReply) GetSerial() uint64 {
@@ -1251,7 +1336,7 @@ type RunningStep struct {
 
 func (x *RunningStep) Reset() {
 	*x = RunningStep{}
-	mi := &file_cell_proto_msgTypes[15]
+	mi := &file_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1348,7 @@ func (x *RunningStep) String() string {
 func (*RunningStep) ProtoMessage() {}
 
 func (x *RunningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[15]
+	mi := &file_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1361,7 @@ func (x *RunningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningStep.ProtoReflect.Descriptor instead.
 func (*RunningStep) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{15}
+	return file_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunningStep) GetId() []byte {
@@ -1324,7 +1409,7 @@ const file_cell_proto_rawDesc = "" +
 	"\bCellName\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x8e\x03\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xe5\x03\n" +
 	"\fCellRequests\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12%\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x12-\n" +
@@ -1334,11 +1419,16 @@ const file_cell_proto_rawDesc = "" +
 	"\x06audits\x18\x06 \x03(\v2\x18.quarry.v1.OfferedAuditsR\x06audits\x12\x1a\n" +
 	"\bfollowed\x18\a \x03(\tR\bfollowed\x125\n" +
 	"\tquestions\x18\b \x03(\v2\x17.quarry.v1.CellQuestionR\tquestions\x12\x1a\n" +
-	"\breleased\x18\t \x03(\x04R\breleased\"X\n" +
+	"\breleased\x18\t \x03(\x04R\breleased\x12,\n" +
+	"\x06groups\x18\x14 \x03(\v2\x14.quarry.v1.WantGroupR\x06groups\x12'\n" +
+	"\x0freleased_groups\x18\x15 \x03(\x04R\x0ereleasedGroups\"K\n" +
+	"\tWantGroup\x12\x16\n" +
+	"\x06places\x18\x01 \x01(\x06R\x06places\x12&\n" +
+	"\x05wants\x18\x02 \x01(\v2\x10.quarry.v1.WantsR\x05wants\"X\n" +
 	"\x05Wants\x12\x14\n" +
 	"\x05tasks\x18\x01 \x03(\x04R\x05tasks\x12\x1c\n" +
 	"\tremaining\x18\x02 \x03(\x03R\tremaining\x12\x1b\n" +
-	"\tabsent_at\x18\x03 \x01(\x04R\babsentAt\"\xbd\x01\n" +
+	"\tabsent_at\x18\x03 \x01(\x04R\babsentAt\"\xeb\x01\n" +
 	"\n" +
 	"BuildWants\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1c\n" +
@@ -1346,7 +1436,9 @@ const file_cell_proto_rawDesc = "" +
 	"\x05wants\x18\x03 \x01(\v2\x10.quarry.v1.WantsR\x05wants\x12+\n" +
 	"\bupcoming\x18\x04 \x03(\v2\x0f.quarry.v1.TaskR\bupcoming\x12\x12\n" +
 	"\x04rest\x18\x05 \x01(\rR\x04rest\x12\x12\n" +
-	"\x04left\x18\x14 \x01(\rR\x04left\"\xed\x01\n" +
+	"\x04left\x18\x14 \x01(\rR\x04left\x12\x16\n" +
+	"\x06groups\x18\x15 \x03(\x04R\x06groups\x12\x14\n" +
+	"\x05masks\x18\x16 \x03(\x06R\x05masks\"\xed\x01\n" +
 	"\x0fInvocationWants\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\fR\x04user\x12\x12\n" +
@@ -1450,73 +1542,76 @@ func file_cell_proto_rawDescGZIP() []byte {
 	return file_cell_proto_rawDescData
 }
 
-var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cell_proto_goTypes = []any{
 	(*CellName)(nil),        // 0: quarry.v1.CellName
 	(*CellRequests)(nil),    // 1: quarry.v1.CellRequests
-	(*Wants)(nil),           // 2: quarry.v1.Wants
-	(*BuildWants)(nil),      // 3: quarry.v1.BuildWants
-	(*InvocationWants)(nil), // 4: quarry.v1.InvocationWants
-	(*GuessWants)(nil),      // 5: quarry.v1.GuessWants
-	(*OfferedAudits)(nil),   // 6: quarry.v1.OfferedAudits
-	(*CellQuestion)(nil),    // 7: quarry.v1.CellQuestion
-	(*CellAnswers)(nil),     // 8: quarry.v1.CellAnswers
-	(*StepAnswer)(nil),      // 9: quarry.v1.StepAnswer
-	(*StepRun)(nil),         // 10: quarry.v1.StepRun
-	(*StepStart)(nil),       // 11: quarry.v1.StepStart
-	(*CellDelivery)(nil),    // 12: quarry.v1.CellDelivery
-	(*BuildActivity)(nil),   // 13: quarry.v1.BuildActivity
-	(*CellReply)(nil),       // 14: quarry.v1.CellReply
-	(*RunningStep)(nil),     // 15: quarry.v1.RunningStep
-	(*Task)(nil),            // 16: quarry.v1.Task
-	(Priority)(0),           // 17: quarry.v1.Priority
-	(*OfferedAudit)(nil),    // 18: quarry.v1.OfferedAudit
-	(*LeaseName)(nil),       // 19: quarry.v1.LeaseName
-	(*TraceEntry)(nil),      // 20: quarry.v1.TraceEntry
-	(*Failure)(nil),         // 21: quarry.v1.Failure
-	(*Ref)(nil),             // 22: quarry.v1.Ref
-	(*Wait)(nil),            // 23: quarry.v1.Wait
-	(*Timing)(nil),          // 24: quarry.v1.Timing
-	(*LogExcerpt)(nil),      // 25: quarry.v1.LogExcerpt
-	(*Piece)(nil),           // 26: quarry.v1.Piece
+	(*WantGroup)(nil),       // 2: quarry.v1.WantGroup
+	(*Wants)(nil),           // 3: quarry.v1.Wants
+	(*BuildWants)(nil),      // 4: quarry.v1.BuildWants
+	(*InvocationWants)(nil), // 5: quarry.v1.InvocationWants
+	(*GuessWants)(nil),      // 6: quarry.v1.GuessWants
+	(*OfferedAudits)(nil),   // 7: quarry.v1.OfferedAudits
+	(*CellQuestion)(nil),    // 8: quarry.v1.CellQuestion
+	(*CellAnswers)(nil),     // 9: quarry.v1.CellAnswers
+	(*StepAnswer)(nil),      // 10: quarry.v1.StepAnswer
+	(*StepRun)(nil),         // 11: quarry.v1.StepRun
+	(*StepStart)(nil),       // 12: quarry.v1.StepStart
+	(*CellDelivery)(nil),    // 13: quarry.v1.CellDelivery
+	(*BuildActivity)(nil),   // 14: quarry.v1.BuildActivity
+	(*CellReply)(nil),       // 15: quarry.v1.CellReply
+	(*RunningStep)(nil),     // 16: quarry.v1.RunningStep
+	(*Task)(nil),            // 17: quarry.v1.Task
+	(Priority)(0),           // 18: quarry.v1.Priority
+	(*OfferedAudit)(nil),    // 19: quarry.v1.OfferedAudit
+	(*LeaseName)(nil),       // 20: quarry.v1.LeaseName
+	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
+	(*Failure)(nil),         // 22: quarry.v1.Failure
+	(*Ref)(nil),             // 23: quarry.v1.Ref
+	(*Wait)(nil),            // 24: quarry.v1.Wait
+	(*Timing)(nil),          // 25: quarry.v1.Timing
+	(*LogExcerpt)(nil),      // 26: quarry.v1.LogExcerpt
+	(*Piece)(nil),           // 27: quarry.v1.Piece
 }
 var file_cell_proto_depIdxs = []int32{
-	16, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
-	3,  // 1: quarry.v1.CellRequests.builds:type_name -> quarry.v1.BuildWants
-	4,  // 2: quarry.v1.CellRequests.invocations:type_name -> quarry.v1.InvocationWants
-	5,  // 3: quarry.v1.CellRequests.guesses:type_name -> quarry.v1.GuessWants
-	6,  // 4: quarry.v1.CellRequests.audits:type_name -> quarry.v1.OfferedAudits
-	7,  // 5: quarry.v1.CellRequests.questions:type_name -> quarry.v1.CellQuestion
-	2,  // 6: quarry.v1.BuildWants.wants:type_name -> quarry.v1.Wants
-	16, // 7: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
-	16, // 8: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
-	17, // 9: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
-	2,  // 10: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
-	18, // 11: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
-	19, // 12: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
-	9,  // 13: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
-	11, // 14: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
-	12, // 15: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
-	12, // 16: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
-	13, // 17: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
-	14, // 18: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
-	20, // 19: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
-	21, // 20: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
-	22, // 21: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
-	10, // 22: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
-	15, // 23: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
-	23, // 24: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
-	24, // 25: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
-	19, // 26: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
-	25, // 27: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
-	10, // 28: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
-	26, // 29: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
-	26, // 30: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
+	4,  // 1: quarry.v1.CellRequests.builds:type_name -> quarry.v1.BuildWants
+	5,  // 2: quarry.v1.CellRequests.invocations:type_name -> quarry.v1.InvocationWants
+	6,  // 3: quarry.v1.CellRequests.guesses:type_name -> quarry.v1.GuessWants
+	7,  // 4: quarry.v1.CellRequests.audits:type_name -> quarry.v1.OfferedAudits
+	8,  // 5: quarry.v1.CellRequests.questions:type_name -> quarry.v1.CellQuestion
+	2,  // 6: quarry.v1.CellRequests.groups:type_name -> quarry.v1.WantGroup
+	3,  // 7: quarry.v1.WantGroup.wants:type_name -> quarry.v1.Wants
+	3,  // 8: quarry.v1.BuildWants.wants:type_name -> quarry.v1.Wants
+	17, // 9: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
+	17, // 10: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
+	18, // 11: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
+	3,  // 12: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
+	19, // 13: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
+	20, // 14: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
+	10, // 15: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
+	12, // 16: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
+	13, // 17: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
+	13, // 18: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
+	14, // 19: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
+	15, // 20: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
+	21, // 21: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
+	22, // 22: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
+	23, // 23: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
+	11, // 24: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
+	16, // 25: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
+	24, // 26: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
+	25, // 27: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
+	20, // 28: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
+	26, // 29: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
+	11, // 30: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
+	27, // 31: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
+	27, // 32: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cell_proto_init() }
@@ -1535,7 +1630,7 @@ func file_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cell_proto_rawDesc), len(file_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,6 @@ package message_test
 
 import (
 	"reflect"
-	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +26,8 @@ func TestMessagesArePlainData(t *testing.T) {
 			for field := range kind.Fields() {
 				if field.IsExported() {
 					check(path+"."+field.Name, field.Type)
-				} else if !strings.HasSuffix(path, ".Task") || field.Name != "label" { // which it makes from the others
+				} else if name := kind.Name() + "." + field.Name; name != "Task.label" && name != "Group.labels" {
+					// Those two are made from the other fields.
 					t.Errorf("%s hides the field %s", path, field.Name)
 				}
 			}

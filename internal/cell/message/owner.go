@@ -18,7 +18,8 @@ type Requests struct {
 	Followed    []string // builds whose Activity is to have their starts, for as long as they and the stream last
 	Questions   []Numbered[BuildQuestion]
 	// Released has tasks that no build wants any longer. Only an Encoder needs it.
-	Released []*step.Task
+	Released       []*step.Task
+	ReleasedGroups []*step.Group // likewise
 }
 
 // A BuildUpdate is the news of a build in the ledger. From the first on, the stream gets that build's answers.
@@ -27,6 +28,7 @@ type BuildUpdate struct {
 	// Restating says that the build may repeat wants from now on, since it is evaluated anew.
 	Restating bool
 	Wants     []step.Want
+	Groups    []step.GroupWant
 	Upcoming  []step.Upcoming
 	Rest      Rest
 	// Left, unless it is 0, is how many steps the build has yet to finish, in all cells.

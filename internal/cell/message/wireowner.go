@@ -9,7 +9,10 @@ import (
 // This file encodes the messages between an owner and a cell on another scheduler. Durations keep their microseconds.
 
 // An Encoder writes the Requests of one stream. Its zero value is ready.
-type Encoder struct{ tasks sentTasks }
+type Encoder struct {
+	tasks  sentTasks
+	groups sentGroups
+}
 
 // Encode returns the stream's next message.
 func (e *Encoder) Encode(r *Requests) *wire.CellRequests {
@@ -36,16 +39,23 @@ func (e *Encoder) Encode(r *Requests) *wire.CellRequests {
 		message.Questions = append(message.Questions, FromQuestion(q))
 	}
 	e.tasks.release(r, message)
+	e.groups.release(r, message)
 	return message
 }
 
 // A Decoder reads what one Encoder wrote. Its zero value is ready.
-type Decoder struct{ tasks receivedTasks }
+type Decoder struct {
+	tasks  receivedTasks
+	groups receivedGroups
+}
 
 // Decode takes the stream's next message. After an error the stream must end.
 func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 	r := &Requests{Seen: Seen{message.GetApplied()}, Followed: message.GetFollowed()}
 	d.tasks.add(message)
+	if err := d.addGroups(message); err != nil {
+		return nil, err
+	}
 	for _, encoded := range message.GetBuilds() {
 		update, err := d.decodeBuild(encoded)
 		if err != nil {
@@ -74,6 +84,7 @@ func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 		r.Questions = append(r.Questions, ToQuestion(q))
 	}
 	d.tasks.release(message)
+	d.groups.release(message)
 	return r, nil
 }
 

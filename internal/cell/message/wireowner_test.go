@@ -18,7 +18,7 @@ import (
 // notSent are the fields that a lease sets, and those that only the Encoder reads.
 var notSent = []string{
 	"Task.Nice", "Task.SetAside", "Task.Guessed", "Task.Unhurried", "Task.Sample", "Task.Usual", "Task.FetchFrom",
-	"Requests.Released",
+	"Requests.Released", "Requests.ReleasedGroups",
 }
 
 // fill gives every field a value of its own, so that the test covers fields that are added later.
@@ -29,6 +29,8 @@ func fill(value reflect.Value, next *int) {
 		value.Set(reflect.ValueOf(time.UnixMicro(int64(*next))))
 	case kind == reflect.TypeFor[time.Duration]():
 		value.SetInt(int64(*next) * int64(time.Microsecond))
+	case kind == reflect.TypeFor[step.Mask]():
+		value.SetUint(1) // the only member
 	case value.CanInt():
 		value.SetInt(int64(*next%100 + 1))
 	case value.CanUint():
@@ -127,5 +129,41 @@ func TestAnAnswerIsSentOnceForAllBuilds(t *testing.T) {
 	encoded.Answers = nil
 	if _, err := message.ToAnswers(encoded); err == nil {
 		t.Error("a delivery of an answer that the message lacks was taken")
+	}
+}
+
+func TestAGroupIsSentOnceWithTheMembersThatAreWanted(t *testing.T) {
+	group := &step.Group{}
+	for i := range 4 {
+		group.Wants = append(group.Wants, step.Want{Task: &step.Task{Name: fmt.Sprint(i)}})
+	}
+	var encoder message.Encoder
+	var decoder message.Decoder
+	var last *step.Group
+	for i, test := range []struct {
+		mask          step.Mask
+		released      bool
+		groups, tasks int
+	}{{0b0101, false, 1, 2}, {0b0100, false, 0, 0}, {0b1100, false, 1, 1}, {0b1001, true, 0, 0}, {0b0001, false, 1, 0}} {
+		wanted := []step.GroupWant{{Group: group, Mask: test.mask}}
+		requests := &message.Requests{Builds: []message.BuildUpdate{{Groups: wanted}}}
+		if test.released {
+			requests.ReleasedGroups = []*step.Group{group}
+		}
+		encoded := encoder.Encode(requests)
+		got, err := decoder.Decode(encoded)
+		if err != nil || len(encoded.GetGroups()) != test.groups || len(encoded.GetTasks()) != test.tasks {
+			t.Fatalf("message %d is %v: %v", i, encoded, err)
+		}
+		g := got.Builds[0].Groups[0]
+		if g.Mask != test.mask || (g.Group == last) != (test.groups == 0) {
+			t.Fatalf("message %d gives %+v", i, g)
+		}
+		for place := range g.Mask.Places {
+			if name := g.Group.Wants[place].Name; name != fmt.Sprint(place) {
+				t.Errorf("message %d has member %s in place %d", i, name, place)
+			}
+		}
+		last = g.Group
 	}
 }

@@ -91,16 +91,22 @@ func (r *receivedTasks) release(message *wire.CellRequests) {
 }
 
 func (e *Encoder) encodeBuild(update *BuildUpdate, message *wire.CellRequests) *wire.BuildWants {
-	return &wire.BuildWants{
+	encoded := &wire.BuildWants{
 		Build: update.Build, Restating: update.Restating, Wants: e.tasks.encode(update.Wants, message),
 		Upcoming: wire.FromUpcoming(update.Upcoming), Rest: uint32(update.Rest), Left: uint32(update.Left),
 	}
+	e.encodeGroups(update.Groups, encoded, message)
+	return encoded
 }
 
 func (d *Decoder) decodeBuild(encoded *wire.BuildWants) (BuildUpdate, error) {
+	groups, err := d.groups.decode(encoded)
+	if err != nil {
+		return BuildUpdate{}, err
+	}
 	wants, err := d.tasks.decode(encoded.GetWants())
 	return BuildUpdate{
-		Build: encoded.GetBuild(), Restating: encoded.GetRestating(), Wants: wants,
+		Build: encoded.GetBuild(), Restating: encoded.GetRestating(), Wants: wants, Groups: groups,
 		Upcoming: wire.ToUpcoming(encoded.GetUpcoming()), Rest: Rest(encoded.GetRest()), Left: int(encoded.GetLeft()),
 	}, err
 }

@@ -16,7 +16,7 @@ type Share[S Step, B any] struct {
 
 	queue      *Queue[S, B]
 	user       *User[S, B]
-	batches    Ranking[*batch[S]]
+	batches    batches[S]
 	claims     int
 	passedOver bool
 
@@ -32,22 +32,6 @@ type Claim[S Step] struct {
 	Remaining time.Duration
 }
 
-// A batch is claims that came together, the longest remaining path first. Hundreds of builds may claim the
-// same steps, so nearly all claims are spent by another build's turn. Passing over those takes no heap operation.
-type batch[S Step] struct {
-	claims []Claim[S] // never empty while it is ranked
-	serial uint64     // the lower goes first among equals
-	rank   int
-}
-
-// Rank implements Ranked.
-func (b *batch[S]) Rank() *int { return &b.rank }
-
-// Before implements Ranked.
-func (b *batch[S]) Before(other *batch[S]) bool {
-	return cmp.Or(cmp.Compare(other.claims[0].Remaining, b.claims[0].Remaining), cmp.Compare(b.serial, other.serial)) < 0
-}
-
 func (s *Share[S, B]) rerank() {
 	waits := s.claims > 0 && !s.passedOver
 	if waits != (s.rank != 0) {
@@ -60,17 +44,20 @@ func (s *Share[S, B]) rerank() {
 // Add puts claims in line, and keeps the slice. A build that was passed over is back in turn.
 func (s *Share[S, B]) Add(claims []Claim[S]) {
 	if len(claims) > 0 {
-		slices.SortStableFunc(claims, func(a, b Claim[S]) int { return cmp.Compare(b.Remaining, a.Remaining) })
+		longestFirst := func(a, b Claim[S]) int { return cmp.Compare(b.Remaining, a.Remaining) }
+		if !slices.IsSortedFunc(claims, longestFirst) {
+			slices.SortStableFunc(claims, longestFirst)
+		}
 		s.queue.turns++
-		s.add(&batch[S]{claims: claims, serial: s.queue.turns})
+		s.add(batch[S]{claims: claims, serial: s.queue.turns})
 		if s.passedOver {
 			s.PassOver(false)
 		}
 	}
 }
 
-func (s *Share[S, B]) add(b *batch[S]) {
-	s.batches.Set(b, true)
+func (s *Share[S, B]) add(b batch[S]) {
+	s.batches.push(b)
 	if s.claims += len(b.claims); s.claims == len(b.claims) {
 		s.rerank()
 	}
@@ -78,13 +65,8 @@ func (s *Share[S, B]) add(b *batch[S]) {
 
 // drop removes the first claims of the first batch.
 func (s *Share[S, B]) drop(claims int) {
-	b := s.batches[0]
-	if s.claims -= claims; claims == len(b.claims) {
-		s.batches.Set(b, false)
-	} else {
-		b.claims = b.claims[claims:]
-		s.batches.Set(b, true)
-	}
+	s.batches.dropFirst(claims)
+	s.claims -= claims
 	if s.claims == 0 {
 		s.rerank()
 	}
@@ -111,13 +93,13 @@ func (s *Share[S, B]) Front() (step S, found bool) {
 // A SetAside is a claim that is out of line for a moment.
 type SetAside[S Step, B any] struct {
 	share *Share[S, B]
-	batch *batch[S]
+	batch batch[S]
 }
 
 // TakeFront removes the claim on the step that Front returned.
 func (s *Share[S, B]) TakeFront() SetAside[S, B] {
 	first := s.batches[0]
-	front := &batch[S]{claims: first.claims[:1], serial: first.serial}
+	front := batch[S]{claims: first.claims[:1], serial: first.serial}
 	s.drop(1)
 	return SetAside[S, B]{s, front}
 }
@@ -130,7 +112,7 @@ func (s *Share[S, B]) Short(count int, offset uint64) iter.Seq[Claim[S]] {
 	return func(yield func(Claim[S]) bool) {
 		stride := max(len(s.batches)/count, 1)
 		for i := int(offset % uint64(stride)); i < len(s.batches); i += stride {
-			b := s.batches[i]
+			b := &s.batches[i]
 			for len(b.claims) > 1 && !b.claims[len(b.claims)-1].Step.Queued() {
 				b.claims = b.claims[:len(b.claims)-1]
 				s.claims--

@@ -24,24 +24,28 @@ type Recording struct {
 	accepted time.Time
 	feed     feed
 
-	mu              sync.Mutex
-	wanted          []wanted
-	answered        []answered
-	started         [][]*step.Start
-	ran             []step.Ran
-	wants           int
-	thin, succeeded bool
+	mu               sync.Mutex
+	wanted           []wanted
+	answered         []answered
+	started          [][]*step.Start
+	ran              []step.Ran
+	wants, inherited int
+	thin, succeeded  bool
 }
 
 // Hundreds of builds may wait for the same 40,000 steps. Each takes only two pointers for a step, but its spans
 // would take long to make and to store. So under load, a Recording of more than wantsUnderLoad turns thin.
 // It stores only the failures, and what is likely to be on the critical path: the generators,
 // the first steps to end, and the last.
-const wantsUnderLoad, thinFirst, thinLast = 1024, 64, 2048
+//
+// Under any load, that goes for the steps that a build has inherited, once they are more than manyInherited. The build
+// that began them has their spans.
+const wantsUnderLoad, manyInherited, thinFirst, thinLast = 1024, 4096, 64, 2048
 
 type wanted struct {
-	at    int64
-	steps []*step.Label
+	at        int64
+	steps     []*step.Label
+	inherited bool
 }
 
 type answered struct {
@@ -62,22 +66,42 @@ func (r *Recording) Offset(moment time.Time) int64 {
 
 // Wanted notes that the build has begun to wait for steps.
 func (r *Recording) Wanted(wants []step.Want, now time.Time, loaded bool) {
+	if len(wants) == 0 {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.wants += len(wants)
 	r.thin = r.thin || loaded && r.wants > wantsUnderLoad
-	batch := wanted{r.Offset(now), make([]*step.Label, len(wants))}
+	batch := wanted{at: r.Offset(now), steps: make([]*step.Label, len(wants))}
 	for i, want := range wants {
 		batch.steps[i] = want.Label()
 	}
 	r.wanted = append(r.wanted, batch)
 }
 
+// Inherited is Wanted for steps that other builds were waiting for already.
+func (r *Recording) Inherited(groups []step.GroupWant, now time.Time) {
+	if len(groups) == 0 {
+		return
+	}
+	batch := wanted{at: r.Offset(now), steps: make([]*step.Label, 0, step.CountMembers(groups)), inherited: true}
+	for _, g := range groups {
+		labels := g.Group.Labels()
+		for place := range g.Mask.Places {
+			batch.steps = append(batch.steps, labels[place])
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wanted, r.inherited = append(r.wanted, batch), r.inherited+len(batch.steps)
+}
+
 // Thin says whether ToStore may leave out steps.
 func (r *Recording) Thin() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.thin
+	return r.thin || r.inherited > manyInherited
 }
 
 // Answered notes that it has stopped waiting for some. It keeps the slice.
@@ -96,18 +120,24 @@ func (r *Recording) Spans(running map[step.ID]*step.Run) []*wire.Span { return r
 // ToStore is Spans for a build that has ended.
 func (r *Recording) ToStore(running map[step.ID]*step.Run) []*wire.Span {
 	r.mu.Lock()
-	answers, thin := r.answered, r.thin
-	if r.mu.Unlock(); !thin {
+	wants, answers, thin, inherited := r.wanted, r.answered, r.thin, r.inherited
+	if r.mu.Unlock(); !thin && inherited <= manyInherited {
 		return r.Spans(running)
 	}
 	before, after, kept := 0, 0, map[Key]bool{}
+	for _, batch := range wants {
+		for i := 0; !thin && !batch.inherited && i < len(batch.steps); i++ {
+			kept[Key(batch.steps[i].ID[:])] = true
+		}
+	}
 	for _, batch := range answers {
 		after += len(batch.answers)
 	}
 	isRecipe := func(output content.Entry) bool { return output.Kind == content.KindRecipe }
 	for _, batch := range answers {
 		for _, a := range batch.answers {
-			if before < thinFirst || after <= thinLast || a.Entry == nil || slices.ContainsFunc(a.Entry.Outputs, isRecipe) {
+			if before < thinFirst || after <= thinLast || a.Entry == nil ||
+				thin && slices.ContainsFunc(a.Entry.Outputs, isRecipe) {
 				kept[Key(a.ID[:])] = true
 			}
 			before, after = before+1, after-1

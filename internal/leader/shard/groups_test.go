@@ -65,7 +65,7 @@ func (c *crowd) hear() {
 	for report := c.Next(c.stream); report != nil; report = c.Next(c.stream) {
 		for _, update := range report.Updates {
 			a := c.askers[slices.IndexFunc(c.askers, func(a *asker) bool { return a.record.GetAcceptedIndex() == update.Build })]
-			for want := range slices.Values(update.Wants) {
+			for want := range step.AllWants(update.Wants, update.Groups) {
 				if a.stated[want.ID] {
 					c.t.Fatal("a step is stated twice")
 				}

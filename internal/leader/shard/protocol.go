@@ -80,8 +80,9 @@ type Report struct {
 	// Stamped has the highest tally that they have ever relied on, of each cache node. It comes with them.
 	Stamped []content.Receipt
 	// Released has the tasks that all builds stopped wanting at some time since the last Report. Only encoders need it.
-	Released []*step.Task
-	Updates  []Update
+	Released       []*step.Task
+	ReleasedGroups []*step.Group // likewise
+	Updates        []Update
 }
 
 // Load is what the leader needs in order to choose among evaluators.
@@ -103,6 +104,7 @@ type Update struct {
 	Build    Handle
 	Status   Status
 	Wants    []step.Want
+	Groups   []step.GroupWant   // an Encoder turns them into Wants
 	Upcoming []step.Upcoming    // never restated
 	Moves    []*wire.RecordMove // likewise
 	Result   *wire.BuildResult
@@ -116,6 +118,9 @@ type Update struct {
 	Ran      []step.Ran
 	ListsRan bool
 }
+
+// CountWants includes the members of groups.
+func (u *Update) CountWants() int { return len(u.Wants) + step.CountMembers(u.Groups) }
 
 // Status is where an evaluation stands.
 type Status struct {

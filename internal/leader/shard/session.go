@@ -14,7 +14,8 @@ import (
 const (
 	WantsPerReport = 2048
 	wantsPerTurn   = 256
-	bytesPerWant   = 8 << 10 // a larger one counts as several
+	membersPerTurn = 4 * wantsPerTurn // of groups
+	bytesPerWant   = 8 << 10          // a larger one counts as several
 	// The backlog waits here while so many wants are on their way. In the stream it would hold up
 	// small builds, and the signs of life by which the leader lets this scheduler keep its builds.
 	maxUntaken = 4 * WantsPerReport
@@ -95,7 +96,7 @@ func (s *Shard) Next(to Stream) *Report {
 		return nil
 	}
 	s.serial++
-	report := &Report{Serial: s.serial, Released: c.released, Load: s.load}
+	report := &Report{Serial: s.serial, Released: c.released, ReleasedGroups: c.releasedGroups, Load: s.load}
 	report.Load.Applied, report.Load.Orders, report.Load.Memory = s.config.Ledger.Position().Facts, c.orders, s.pressure()
 	if !c.greeted {
 		c.greeted, report.Holding, report.Deaths = true, slices.Sorted(maps.Keys(s.builds)), s.config.Deaths
@@ -126,8 +127,9 @@ func (s *Shard) serve(queue *[]*build, report *Report, room int) int {
 			continue
 		}
 		update, bytes := s.nextUpdate(b)
-		c.untaken += len(update.Wants)
-		report.Updates, room = append(report.Updates, update), room-1-max(len(update.Wants), int(bytes/bytesPerWant))-len(update.Audits)-len(update.Upcoming)
+		wants := update.CountWants()
+		c.untaken, report.Updates = c.untaken+wants, append(report.Updates, update)
+		room -= 1 + max(wants, int(bytes/bytesPerWant)) + len(update.Audits) + len(update.Upcoming)
 		if b.queued = b.hasUnsent() && !b.blocked; b.queued {
 			c.backlog = append(c.backlog, b)
 		}
@@ -142,8 +144,8 @@ func (s *Shard) nextUpdate(b *build) (update Update, bytes int64) {
 		}
 	}
 	if update.Wants, bytes = s.takeWants(b); len(b.unsent) == 0 {
-		groups, more := s.takeGroups(b, wantsPerTurn-len(update.Wants))
-		update.Wants, bytes = slices.AppendSeq(update.Wants, step.AllWants(nil, groups)), bytes+more
+		groups, more := s.takeGroups(b, membersPerTurn)
+		update.Groups, bytes = groups, bytes+more
 	}
 	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
 	update.Moves, bytes, b.moves, b.movesBytes = b.moves, bytes+int64(b.movesBytes), nil, 0

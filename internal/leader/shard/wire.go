@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
@@ -87,7 +88,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, GaveUp: update.GaveUp, Error: []byte(update.Error)}
 		encoded.Lapsed, encoded.Moves = wire.FromDigests(update.Lapsed), update.Moves
 		encoded.Wants, encoded.Remaining = make([]uint64, 0, len(update.Wants)), make([]int64, 0, len(update.Wants))
-		for i, want := range update.Wants {
+		for i, want := range slices.Collect(step.AllWants(update.Wants, update.Groups)) {
 			if i == 0 || want.AbsentAt < encoded.GetAbsentAt() {
 				encoded.AbsentAt = want.AbsentAt
 			}
