@@ -40,11 +40,12 @@ func (l *Leader) noteWorkload() {
 	}
 }
 
-func (l *Leader) isBusy() bool { return l.now < l.workload.busyUntil }
+// IsBusy reports whether the leader has lately had so many facts to order that it should evaluate nothing.
+func (l *Leader) IsBusy() bool { return l.now < l.workload.busyUntil }
 
 // isSpared reports whether an evaluator is that of a busy leader, and there is another that can take builds.
 func (l *Leader) isSpared(e *Evaluator) bool {
-	return e.own && l.isBusy() && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
+	return e.own && l.IsBusy() && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
 		return !other.own && other.serves() && l.now-other.heard < maxTrouble && !l.isBlind(other) && !l.isCut(other)
 	})
 }

@@ -249,7 +249,7 @@ func (l *Leader) checkEvaluators() {
 // isOnlyLate reports whether an evaluator lags behind a busy leader, but does get on. Most likely it is busy too, and
 // so are the others. Its builds would have to be evaluated again, and would make the next one lag.
 func (l *Leader) isOnlyLate(e *Evaluator) bool {
-	return l.isBusy() && l.now-min(e.gainedFacts, e.gainedOrders) < maxTrouble && !l.isBlind(e) && !l.isCut(e)
+	return l.IsBusy() && l.now-min(e.gainedFacts, e.gainedOrders) < maxTrouble && !l.isBlind(e) && !l.isCut(e)
 }
 
 func (e *Evaluator) patience() time.Duration {

@@ -52,13 +52,22 @@ func (s *scheduler) rehearse(ctx context.Context) {
 			return
 		}
 		records := s.finished.take()
-		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 {
+		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 || s.leadsBusily(ctx) {
 			continue
 		}
 		if sleep(ctx, s.rehearseOne(ctx, records[len(records)-1])) != nil {
 			return
 		}
 	}
+}
+
+// leadsBusily reports whether this scheduler is idle only because it leads, and is spared evaluations.
+func (s *scheduler) leadsBusily(ctx context.Context) (busy bool) {
+	_ = s.lead(ctx, func(ctx context.Context, t *term) (err error) { // a follower is not
+		busy, err = ask(ctx, t, t.leader.IsBusy)
+		return err
+	})
+	return busy
 }
 
 // stampAhead does for each new period what its first build would otherwise wait for. It uses a build only once, so

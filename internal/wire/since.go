@@ -22,20 +22,21 @@ func Fits(message proto.Message, protocol int) bool {
 func Within(data []byte, kind proto.Message, protocol int) []byte {
 	descriptor := kind.ProtoReflect().Descriptor()
 	cached, _ := layouts.Load(descriptor)
-	s, known := cached.(layout)
+	s, known := cached.(*layout)
 	if !known {
-		s = layoutOf(descriptor, map[protoreflect.MessageDescriptor]layout{})
+		s = layoutOf(descriptor, map[protoreflect.MessageDescriptor]*layout{})
 		layouts.Store(descriptor, s)
 	}
 	return s.within(data, protocol)
 }
 
-// A layout has the fields of a message.
-type layout map[protowire.Number]datedField
+// A layout has the fields of a message, by their numbers. None of ours has a number above a few hundred.
+type layout struct{ fields []datedField }
 
 type datedField struct {
+	known   bool
 	since   int
-	message layout // nil for a scalar
+	message *layout // nil for a scalar
 }
 
 var layouts sync.Map // by protoreflect.MessageDescriptor
@@ -45,18 +46,27 @@ func since(field protoreflect.FieldDescriptor) int {
 	return int(protocol)
 }
 
-func layoutOf(message protoreflect.MessageDescriptor, met map[protoreflect.MessageDescriptor]layout) layout {
+func layoutOf(message protoreflect.MessageDescriptor, met map[protoreflect.MessageDescriptor]*layout) *layout {
 	if message != nil && met[message] == nil {
-		met[message] = layout{}
+		s := new(layout)
+		met[message] = s
 		for i := range message.Fields().Len() {
 			field := message.Fields().Get(i)
-			met[message][field.Number()] = datedField{since(field), layoutOf(field.Message(), met)}
+			s.fields = append(s.fields, make([]datedField, max(int(field.Number())+1-len(s.fields), 0))...)
+			s.fields[field.Number()] = datedField{true, since(field), layoutOf(field.Message(), met)}
 		}
 	}
 	return met[message]
 }
 
-func (s layout) within(data []byte, protocol int) []byte {
+func (s *layout) field(number protowire.Number) datedField {
+	if int(number) < len(s.fields) {
+		return s.fields[number]
+	}
+	return datedField{}
+}
+
+func (s *layout) within(data []byte, protocol int) []byte {
 	var kept []byte // of data[:from]
 	from, at := 0, 0
 	for at < len(data) {
@@ -64,7 +74,7 @@ func (s layout) within(data []byte, protocol int) []byte {
 		if length < 0 {
 			break
 		}
-		if field, known := s[number]; !known || field.since > protocol {
+		if field := s.field(number); !field.known || field.since > protocol {
 			kept, from = append(kept, data[from:at]...), at+length
 		} else if field.message != nil && kind == protowire.BytesType {
 			_, _, tag := protowire.ConsumeTag(data[at:])

@@ -42,9 +42,38 @@ func (d *Disk) iterate(snapshot *Snapshot, options *pebble.IterOptions, use func
 // Find calls found for each of count keys that is present. Ascending keys are quickest.
 // The value is valid only during the call.
 func (d *Disk) Find(count int, key func(i int) []byte, found func(i int, value []byte) error) error {
+	return d.find(false, nil, count, key, found)
+}
+
+// FindFlushed is Find that passes over the latest batches, which are only in memtables, if it may. To learn that, it
+// gives enough the value that the key mark had before those batches.
+func (d *Disk) FindFlushed(
+	mark []byte, enough func(value []byte) bool, count int, key func(i int) []byte, found func(i int, value []byte) error,
+) error {
+	may := false
+	err := d.find(true, func(iterator *pebble.Iterator) bool {
+		if filterUse(d.filters.Load()).seek(iterator, mark) {
+			value, err := iterator.ValueAndErr()
+			may = err == nil && enough(value)
+		}
+		return may
+	}, count, key, found)
+	if may || err != nil {
+		return err
+	}
+	return d.Find(count, key, found)
+}
+
+// find seeks nothing unless first, if that is set, approves of its view.
+func (d *Disk) find(
+	flushed bool, first func(*pebble.Iterator) bool, count int, key func(int) []byte, found func(int, []byte) error,
+) error {
 	filters := filterUse(d.filters.Load())
-	options := &pebble.IterOptions{UseL6Filters: filters == allFilters}
+	options := &pebble.IterOptions{UseL6Filters: filters == allFilters, OnlyReadGuaranteedDurable: flushed}
 	_, err := d.iterate(nil, options, func(iterator *pebble.Iterator) error {
+		if first != nil && !first(iterator) {
+			return iterator.Error()
+		}
 		for i := range count {
 			if !filters.seek(iterator, key(i)) {
 				if err := iterator.Error(); err != nil {
@@ -113,14 +142,21 @@ func (d *Disk) GetNumbers(key []byte, numbers ...*uint64) error {
 	if err != nil {
 		return err
 	}
-	for _, number := range numbers {
-		var width int
-		if *number, width = binary.Uvarint(value); width <= 0 && value != nil {
-			return d.Damaged(fmt.Errorf("%q holds too few numbers", key))
-		}
-		value = value[width:]
+	if !ReadNumbers(value, numbers...) && value != nil {
+		return d.Damaged(fmt.Errorf("%q holds too few numbers", key))
 	}
 	return nil
+}
+
+// ReadNumbers takes a value that SetNumbers wrote, and reports whether it has so many. The others are 0.
+func ReadNumbers(value []byte, numbers ...*uint64) (whole bool) {
+	whole = true
+	for _, number := range numbers {
+		var width int
+		*number, width = binary.Uvarint(value)
+		value, whole = value[max(width, 0):], whole && width > 0
+	}
+	return whole
 }
 
 // ScanPrefix scans all keys under a prefix.

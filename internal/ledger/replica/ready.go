@@ -25,6 +25,9 @@ func (r *Replica) advance() {
 }
 
 func (r *Replica) handle(ready raft.Ready) error {
+	for _, entry := range ready.Entries { // while the disks sync them
+		r.State().Prepare(entry.GetData())
+	}
 	status, log := r.node.BasicStatus(), r.store.Log
 	leads := status.RaftState == raft.StateLeader
 	if !leads || status.GetTerm() != r.Lead.term {

@@ -76,7 +76,21 @@ func (a *application) noteTallies(receipts []*wire.Receipt) {
 		if row := a.incarnations[receipt.GetNode()]; row != nil && row.GetTally() < receipt.GetTally() {
 			row = proto.CloneOf(row)
 			row.Tally = receipt.GetTally()
-			put(a, disk.PrefixIncarnation, a.incarnations, row.GetNode(), row)
+			if !slices.Contains(a.tallied, row.GetNode()) {
+				a.tallied = append(a.tallied, row.GetNode())
+			}
+			a.mu.Lock()
+			a.incarnations[row.GetNode()] = row
+			a.mu.Unlock()
+		}
+	}
+}
+
+// writeTallies stores each row once, however often a batch has raised it.
+func (a *application) writeTallies() {
+	for _, node := range a.tallied {
+		if row := a.incarnations[node]; row != nil {
+			a.write(disk.Key(disk.PrefixIncarnation, node), row)
 		}
 	}
 }

@@ -134,3 +134,7 @@ func (h *hotSet) enlarge(small hotTable) hotTable {
 	}
 	return large
 }
+
+// hasAllSince reports whether it has every entry that was recorded after an index. Ask after the miss that this is to
+// explain, since a turnover may have caused that.
+func (h *hotSet) hasAllSince(index uint64) bool { return h.current.Load().completeAfter < index }

@@ -22,6 +22,7 @@ type application struct {
 	lists      map[content.Digest][]indexRow  // of each family and group that the facts name
 	matched    map[content.Digest]*step.Entry // what they have filed, by key
 	finished   []string
+	tallied    []string // the cache nodes whose rows have risen in memory
 	key, value []byte
 	err        error // the first
 }
@@ -29,17 +30,18 @@ type application struct {
 // Apply applies the facts of the log entries up to index, in order and atomically.
 // It does not sync: the log can replay them. After an error the state must be loaded again.
 func (s *State) Apply(index uint64, facts []*wire.Fact) ([]Outcome, error) {
-	return s.applyAll(index, facts, false)
+	return s.applyAll(index, facts, false, 0)
 }
 
-// applyAll is told whether the facts are already known to fit this program's protocol.
-func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool) ([]Outcome, error) {
+// applyAll is told whether the facts are already known to fit this program's protocol, and of a ledger index
+// at which none of their steps had an entry, or 0.
+func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool, absentAt uint64) ([]Outcome, error) {
 	batch := s.disk.NewBatch()
 	facts = s.joinParts(facts, batch)
 	if err := s.checkKnown(facts, fit); err != nil {
 		return nil, err
 	}
-	trace, err := s.entriesFor(facts)
+	trace, err := s.entriesFor(facts, absentAt)
 	if err != nil {
 		return nil, err
 	}
@@ -56,6 +58,7 @@ func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool) ([]Outcome,
 	if a.err != nil {
 		return nil, a.err
 	}
+	a.writeTallies()
 	s.applied = index
 	a.batch.SetNumbers(appliedKey, s.applied, s.facts)
 	if err := s.disk.Commit(a.batch, false); err != nil {
@@ -72,15 +75,9 @@ func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool) ([]Outcome,
 	return outcomes, nil
 }
 
-func (s *State) entriesFor(facts []*wire.Fact) (map[step.ID]*step.Entry, error) {
-	ids := make([]step.ID, 0, len(facts))
-	for _, fact := range facts {
-		if result := fact.GetStepSucceeded(); result != nil {
-			ids = append(ids, wire.ToDigest(result.GetEntry().GetId()))
-		}
-		ids = append(ids, wire.ToDigests(fact.GetEntriesLapsed().GetIds())...)
-	}
-	entries, err := s.Lookup(ids)
+func (s *State) entriesFor(facts []*wire.Fact, absentAt uint64) (map[step.ID]*step.Entry, error) {
+	ids := stepsOf(facts)
+	entries, err := s.lookup(ids, func(int) bool { return s.hot.hasAllSince(absentAt) })
 	trace := make(map[step.ID]*step.Entry, len(ids))
 	for i, id := range ids {
 		trace[id] = entries[i]

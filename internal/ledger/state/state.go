@@ -35,11 +35,12 @@ type State struct {
 	quarantine atomic.Pointer[step.Quarantine]      // the rules, as they are tried
 	commands   atomic.Pointer[map[command][]string] // the names of the pins of each
 
-	applied uint64 // the index of the last log entry
-	facts   uint64 // the index of the last fact
-	parts   []byte // the start of a large fact
-	zonesOf *wire.MemberList
-	zones   map[string]string // by cache node of that list; empty unless it is zoned
+	applied  uint64         // the index of the last log entry
+	facts    uint64         // the index of the last fact
+	parts    []byte         // the start of a large fact
+	prepared []*preparation // in the order of the log
+	zonesOf  *wire.MemberList
+	zones    map[string]string // by cache node of that list; empty unless it is zoned
 
 	mu           sync.RWMutex
 	builds       map[string]*wire.Build // the unfinished, and those that the batch being applied has finished
@@ -71,6 +72,7 @@ func (s *State) Load() error {
 	defer s.mu.Unlock()
 	s.position.Store(&Position{Loads: s.Position().Loads + 1})
 	s.hot.clear(math.MaxUint64)
+	s.prepared = nil
 	if err := s.loadProtocol(); err != nil {
 		return err // before a later format is taken for damage
 	}

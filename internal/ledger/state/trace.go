@@ -13,6 +13,9 @@ import (
 // lookupShare is the fewest cold ids that are worth another goroutine.
 const lookupShare = 48
 
+// flushedShare is the fewest that are worth asking how far the database has flushed.
+const flushedShare = 8
+
 func traceKey(buffer []byte, id *step.ID) []byte {
 	return append(append(buffer[:0], disk.PrefixTrace), id[:]...)
 }
@@ -35,7 +38,7 @@ func (s *State) LookupSince(ids []step.ID, absentAt uint64) ([]*step.Entry, erro
 	tables := s.hot.current.Load()
 	var read []int
 	entries, err := s.lookup(ids, func(i int) bool {
-		if s.hot.current.Load().completeAfter < absentAt { // read after the miss, since a turnover may have caused that
+		if s.hot.hasAllSince(absentAt) {
 			return true
 		}
 		if _, absent := tables.absent.Get(ids[i]); absent && s.hot.current.Load() == tables {
@@ -80,7 +83,11 @@ func (s *State) readEntries(ids []step.ID, places []int, entries []*step.Entry) 
 	var key []byte
 	var found []*step.Entry
 	epoch, codec := s.hot.epoch.Load(), s.codec.Load()
-	err := s.disk.Find(len(places), func(i int) []byte {
+	find := s.disk.Find
+	if len(places) >= flushedShare {
+		find = s.findMissed
+	}
+	err := find(len(places), func(i int) []byte {
 		key = traceKey(key, &ids[places[i]])
 		return key
 	}, func(i int, value []byte) error {
@@ -94,6 +101,15 @@ func (s *State) readEntries(ids []step.ID, places []int, entries []*step.Entry) 
 	})
 	s.hot.add(epoch, found...)
 	return err
+}
+
+// findMissed is disk.Find for entries that the hot set lacks. That has nearly always all that the database has yet to
+// flush. Its memtables have no filters, so seeking in them takes most of the time of a miss.
+func (s *State) findMissed(count int, key func(int) []byte, found func(int, []byte) error) error {
+	return s.disk.FindFlushed(appliedKey, func(value []byte) bool {
+		var applied, facts uint64
+		return disk.ReadNumbers(value, &applied, &facts) && s.hot.hasAllSince(facts)
+	}, count, key, found)
 }
 
 // EachEntry visits the trace in the order of ids, until visit returns an error.
