@@ -47,6 +47,7 @@ func TestOnARealCluster(t *testing.T) {
 		{"evaluation --steps 120 --builds 3", "builds a second"},
 		{"headers --steps 5", "ran 0 of 5 steps"},
 		{"flat --steps 5", "ran 0 of 5 steps"},
+		{"short-cache --retention 5s --rate 6", "engineers' builds were refused or failed"},
 		{"chain --steps 5", "ran 5 of 5 steps"},
 		{"interfaces --steps 5", "a recipe of 50 steps"},
 	} {

@@ -48,6 +48,7 @@ var presets = map[string]map[string]string{
 	"small-hard-day": {"time-scale": "1", "source-scale": "1", "output-scale": "0.2", "builders": "12", "slots": "64"},
 	"straggler":      {"time-scale": "0.25", "slots": "64"},
 	"batch":          {"time-scale": "0.25", "builders": "4", "slots": "16"},
+	"short-cache":    {"retention": "56s", "builders": "2", "slots": "8"},
 
 	"stand-in-day":      standInFarm("1", "1000"),
 	"stand-in-part":     standInFarm("1", "1000"),
@@ -80,6 +81,8 @@ var workloads = []workload{
 		shape{steps: 200, builds: 100, rate: 1.5, lag: 10, packageScale: 1}, runStraggler},
 	{"batch", "Submit small builds while batch builds of long steps fill the farm",
 		shape{steps: 500, builds: 40, rate: 1}, runBatch},
+	{"short-cache", "Play two weeks with half of the room that one needs, and a user who floods the second",
+		shape{rate: 8}, runShortCache},
 	{"stand-in-day", "A day with stand-ins for builders and clients, and durations shrunk to need half of the slots",
 		shape{standIns: true, steps: 40000, builds: 1000, rate: 12, lag: 100, packageScale: 1, part: 1}, runDay},
 	{"stand-in-part", "A part of the steps, edits and builders of such a day, at a rate for which the whole would not fit",

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	packBytes       = 256 << 20 // a pack ends with the group that takes it past this
+	packBytes       = 256 << 20 // see packLimit
 	packBufferBytes = 1 << 20
 )
 
@@ -30,6 +30,7 @@ type packWriter struct {
 	file    vfs.File
 	buffer  []byte
 	headers []byte // for the summary
+	limit   uint32 // it ends with the group that takes it past this
 	written uint32
 	synced  uint32
 	err     error
@@ -106,7 +107,7 @@ func (s *Store) Syncs() int64 { return s.commits.syncs.Load() }
 // appendToPack runs write on the newest pack. The caller holds the turn.
 func (s *Store) appendToPack(write func(*packWriter) error) error {
 	c := &s.commits
-	if c.pack != nil && (c.pack.written >= packBytes || len(c.pack.headers) >= maxSummaryBytes) {
+	if c.pack != nil && (c.pack.written >= c.pack.limit || len(c.pack.headers) >= maxSummaryBytes) {
 		s.endPack()
 	}
 	var err error
@@ -139,7 +140,7 @@ func (s *Store) beginPack() error {
 		return err
 	}
 	c.packs[id] = new(packInfo)
-	c.pack = &packWriter{id: id, info: c.packs[id], file: file}
+	c.pack = &packWriter{id: id, info: c.packs[id], file: file, limit: s.packLimit()}
 	return s.syncDir(s.packDir())
 }
 

@@ -35,3 +35,13 @@ func (s *Store) hasRoom(size int64) bool {
 	usage, err := s.fs.GetDiskUsage(s.dir)
 	return err != nil || usage.AvailBytes >= uint64(size)+reserve(usage)
 }
+
+// packLimit keeps a small disk's packs to half of its reserve. A pack is deleted only once its living blobs have been
+// moved, so a larger one could keep a full disk from freeing anything.
+func (s *Store) packLimit() uint32 {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return packBytes
+	}
+	return uint32(min(packBytes, usage.TotalBytes/40))
+}
