@@ -33,3 +33,16 @@ New builds are judged without the room that is kept for accepted ones, and accep
 ## Failing
 
 A full node makes a writer wait for a minute, twice, since room may come. A share comes back only with collection, so that refusal fails the step at once. The step may be shared, so the report names the user, only that user's builds fail, and it runs again for the others.
+
+## The short cache
+
+`load short-cache` plays two weeks in 160 s, with real builders and clients on three cores. Each node has a tmpfs of 400 MiB, which is half of what a week needs. Nine engineers store a fifth of the bytes, and CI the rest, with `--retain` for a day. After the first week one more user floods. These are single runs.
+
+| builds refused or failed | engineers' | CI's | the flood's |
+| --- | --- | --- | --- |
+| at first | 451 of 1,280 | 800 of 1,280 | 542 of 548 |
+| with smaller packs | 0 of 1,280 | 647 of 1,280 | 569 of 576 |
+
+At first the disks filled to the last byte, and stayed so for a minute. I suspected the counts, but they were right. `--retain` mixes blobs of two lifetimes in one pack, and a pack is deleted only after its living blobs have moved. One period's pack had 80 MiB, and the reserve for that move is 20. So a pack now ends at a fortieth of its disk, which changes nothing from 10 GiB on.
+
+CI is refused half of the time, since it has added most. And the result depends on the mix: a flood of an empty cache takes two thirds for a week, so engineers who need more than the last third would be refused.

@@ -12,13 +12,13 @@ Only the last was built.
 | A second stamp and a second horizon | It changes the disk's index, its packs, the bucket's folders and repair. |
 | **Backdate the stamps** | Chosen. A stamp never falls, so the longest need wins by itself. No format of the cache changes, and a node of 0.9 just keeps the blobs for longer. |
 
-A *brief* build counts as accepted up to seven periods earlier. Its client, its builders and its evaluation stamp with that period. Safety does not rest on that arithmetic: the build holds the horizon back until its time is over, as any build does.
+A *brief* build counts as accepted up to seven periods earlier. By arithmetic, the bytes of one that is kept for a day then stay for two to four periods, in place of nine or ten. Its client, its builders and its evaluation stamp with that period. Safety does not rest on that arithmetic: the build holds the horizon back until its time is over, as any build does.
 
 ## What it needed
 
 - **Entries say that they are backdated.** A build used to trust the receipts of every entry of its own period. The ledger now copies the backdate from the receipts into the entry, and a build that needs more stamps it. So a step that CI and an engineer share is run once, and kept for the engineer.
 - **A new cluster begins in period 8.** There is no period before 0, so in its first week a cluster could backdate nothing. Negative stamps would have met every place that takes 0 for "none". Instead the first leader records eight idle periods, with facts that 0.9 knows. A cluster that 0.9 founded backdates as far as it can.
-- **The first period still retains nothing.** That saving went by the number 0. Now the first leader marks the builds of its first period, until a brief one comes. Those builds still retain backdated entries.
+- **The first period still retains nothing.** That saving went by the number 0. Now the calendar says that it is the first period, until a brief build comes. The builds accepted before that still retain backdated entries. At first only the founding leader knew this, in its memory. The stand-ins of `load` store no outputs, so their builds failed after any restart.
 - **The client asks the leader before it uploads,** if the build has `--retain` or is at `batch`. It knows neither the setting nor the calendar. I first meant the cache nodes to choose the earliest stamp, and the evaluation to raise it. But a build that was cancelled before that would have had to hold up all collection for its whole time.
 
 ## Limits

@@ -8,9 +8,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// firstPeriod is the one in which a new cluster begins.
-const firstPeriod = state.PeriodsPerRetention + 1
-
 // KeptFor returns how long a build is kept for which its user has asked that time or 0.
 // It returns 0 for the whole retention time. It is safe for concurrent use.
 func (l *Leader) KeptFor(asked time.Duration, priority wire.Priority) time.Duration {
@@ -34,18 +31,11 @@ func (k *timekeeper) begin(term uint64) {
 	retention := k.retentionTime()
 	period, _ := state.Pace(retention)
 	var facts []*wire.Fact
-	for number := range int64(firstPeriod) {
+	for number := range int64(state.FirstPeriod) {
 		facts = append(facts, &wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: &wire.TimePassed{
 			Age: (number + 1) * period.Microseconds(), Period: uint32(number + 1), Retention: retention.Microseconds(),
 		}}})
 	}
-	k.proposed, k.proposedPeriod, k.young = len(facts), firstPeriod, true
+	k.proposed = len(facts)
 	k.host.Propose(facts...)
-}
-
-// allStamped returns BuildAccepted.AllStamped for a build that is about to be proposed. In a cluster's first period no
-// stamp is earlier than a build needs, until the first brief build. Only the first leader knows that.
-func (k *timekeeper) allStamped(accepted *wire.BuildAccepted) bool {
-	k.young = k.young && k.proposedPeriod == firstPeriod && accepted.GetKeptFor() == 0
-	return k.young
 }

@@ -64,7 +64,6 @@ func (l *Leader) admit(s *submission) {
 		}
 	}
 	l.gate.Enter(s.user())
-	s.accepted.AllStamped = l.timekeeper.allStamped(s.accepted)
 	l.serial++
 	l.submissions[l.serial] = s
 	l.host.Propose(&wire.Fact{Proposal: l.serial, Kind: &wire.Fact_BuildAccepted{BuildAccepted: s.accepted}})

@@ -25,12 +25,10 @@ type timekeeper struct {
 	state     *state.State
 	retention time.Duration // 0: the ledger's, so that a scheduler which joins without the setting does not shorten it
 
-	unrecorded     time.Duration
-	proposed       int            // facts that have yet to be applied
-	proposedPeriod content.Period // the last one's
-	horizon        atomic.Uint32
-	heard          atomic.Uint32 // a cache node's period
-	young          bool          // see allStamped
+	unrecorded time.Duration
+	proposed   int // facts that have yet to be applied
+	horizon    atomic.Uint32
+	heard      atomic.Uint32 // a cache node's period
 }
 
 func newTimekeeper(host Host, state *state.State, retention time.Duration) *timekeeper {
@@ -73,7 +71,7 @@ func (k *timekeeper) tick() {
 	fact.Period = max(fact.GetPeriod(), heard)
 	// One step more, since a user hears of a build's end a little after the ledger.
 	fact.ForgetBefore = fact.GetAge() - (retention + step).Microseconds()
-	k.unrecorded, k.proposed, k.proposedPeriod = 0, 1, content.Period(fact.GetPeriod())
+	k.unrecorded, k.proposed = 0, 1
 	k.host.Propose(&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: fact}})
 }
 

@@ -1145,7 +1145,7 @@ type Build struct {
 	RecipeFile    uint64        `protobuf:"fixed64,201,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"`     // as in SubmitRequest
 	KeptFor       int64         `protobuf:"varint,23,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`                // as in BuildAccepted
 	KeptUntil     int64         `protobuf:"varint,24,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`          // with that, once it has ended: the ledger's age after which it is forgotten
-	AllStamped    bool          `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in BuildAccepted
+	AllStamped    bool          `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in the Calendar at its acceptance. It still retains the blobs of backdated entries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -666,17 +666,15 @@ func (x *FactPart) GetLast() bool {
 }
 
 type BuildAccepted struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Request    *BuildRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Receipts   []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Time       int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	Labels     []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	Images     []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
-	RecipeFile uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
-	KeptFor    int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
-	// No blob has an earlier stamp than it needs, but for those of backdated entries.
-	AllStamped    bool `protobuf:"varint,21,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Request       *BuildRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
+	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
+	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
+	KeptFor       int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,13 +763,6 @@ func (x *BuildAccepted) GetKeptFor() int64 {
 		return x.KeptFor
 	}
 	return 0
-}
-
-func (x *BuildAccepted) GetAllStamped() bool {
-	if x != nil {
-		return x.AllStamped
-	}
-	return false
 }
 
 // These steps of an unfinished build have used up its attempts, or a client is about to hear that they have failed.
@@ -2013,7 +2004,7 @@ const file_fact_proto_rawDesc = "" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xd2\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xb1\x02\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
@@ -2024,10 +2015,7 @@ const file_fact_proto_rawDesc = "" +
 	"\vrecipe_file\x18\xc8\x01 \x01(\x06B\x04\x80\xb5\x18\tR\n" +
 	"recipeFile\x12\x1f\n" +
 	"\bkept_for\x18\x14 \x01(\x03B\x04\x80\xb5\x18\n" +
-	"R\akeptFor\x12%\n" +
-	"\vall_stamped\x18\x15 \x01(\bB\x04\x80\xb5\x18\n" +
-	"R\n" +
-	"allStamped\"u\n" +
+	"R\akeptForJ\x04\b\x15\x10\x16\"u\n" +
 	"\fFailuresTold\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x1f\n" +

@@ -153,7 +153,9 @@ type Calendar struct {
 	// so that earlier entries, which have 0, were recorded no later than it says.
 	Ticks int64 `protobuf:"varint,4,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	// A period since which the list of members has not changed. A change clears it, and the passing of time sets it.
-	MembersSince  *uint32 `protobuf:"varint,5,opt,name=members_since,json=membersSince,proto3,oneof" json:"members_since,omitempty"`
+	MembersSince *uint32 `protobuf:"varint,5,opt,name=members_since,json=membersSince,proto3,oneof" json:"members_since,omitempty"`
+	// This is the cluster's first period, and no build has been brief. So no blob has an earlier stamp than a build needs.
+	AllStamped    bool `protobuf:"varint,6,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *Calendar) GetMembersSince() uint32 {
 		return *x.MembersSince
 	}
 	return 0
+}
+
+func (x *Calendar) GetAllStamped() bool {
+	if x != nil {
+		return x.AllStamped
+	}
+	return false
 }
 
 type KeptPeriod struct {
@@ -359,13 +368,15 @@ const file_retention_proto_rawDesc = "" +
 	"\tretention\x18\x04 \x01(\x03R\tretention\x12\x14\n" +
 	"\x05ticks\x18\x05 \x01(\x03R\x05ticks\"#\n" +
 	"\x0fBuildsForgotten\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xbd\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xde\x01\n" +
 	"\bCalendar\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12/\n" +
 	"\aperiods\x18\x02 \x03(\v2\x15.quarry.v1.KeptPeriodR\aperiods\x12\x1c\n" +
 	"\tretention\x18\x03 \x01(\x03R\tretention\x12\x14\n" +
 	"\x05ticks\x18\x04 \x01(\x03R\x05ticks\x12(\n" +
-	"\rmembers_since\x18\x05 \x01(\rH\x00R\fmembersSince\x88\x01\x01B\x10\n" +
+	"\rmembers_since\x18\x05 \x01(\rH\x00R\fmembersSince\x88\x01\x01\x12\x1f\n" +
+	"\vall_stamped\x18\x06 \x01(\bR\n" +
+	"allStampedB\x10\n" +
 	"\x0e_members_since\"\x8d\x01\n" +
 	"\n" +
 	"KeptPeriod\x12\x16\n" +

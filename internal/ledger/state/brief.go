@@ -19,6 +19,8 @@ import (
 const (
 	// PeriodsPerRetention says how long a period is.
 	PeriodsPerRetention = 7
+	// FirstPeriod is the one in which a new cluster begins, so that there are earlier ones for brief builds.
+	FirstPeriod = PeriodsPerRetention + 1
 	// Time is recorded in steps, so that a change of leader loses little of it.
 	stepsPerPeriod = 4
 	longestStep    = time.Minute
@@ -59,6 +61,26 @@ func (a *application) periodFor(fact *wire.BuildAccepted) (_ content.Period, sta
 	}
 	backdate := backdateIn(fact.GetReceipts())
 	return period, backdate == 0 || backdate >= period.Oldest()
+}
+
+// noteFounding sets Calendar.AllStamped, if the only time that has passed is that before the first period.
+func (a *application) noteFounding() {
+	period, _ := Pace(a.Retention())
+	calendar := proto.CloneOf(a.Calendar())
+	if a.Period() == FirstPeriod && calendar.GetTicks() == 0 && calendar.GetAge() == FirstPeriod*period.Microseconds() {
+		calendar.AllStamped = true
+		a.setCalendar(calendar)
+	}
+}
+
+// noteAccepted returns Calendar.AllStamped for a new build, which ends that if it is brief.
+func (a *application) noteAccepted(fact *wire.BuildAccepted) (allStamped bool) {
+	if a.Calendar().GetAllStamped() && fact.GetKeptFor() > 0 {
+		calendar := proto.CloneOf(a.Calendar())
+		calendar.AllStamped = false
+		a.setCalendar(calendar)
+	}
+	return a.Calendar().GetAllStamped()
 }
 
 // asksLonger reports whether a repeated key asks for more time than its build is kept for.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,24 @@ func TestARepeatedKeyIsNotPromisedMoreTimeThanItsBuildHas(t *testing.T) {
 		{acceptedFor(oneDay), Recorded}, {acceptedFor(oneDay), Repeated}, {acceptedFor(time.Hour), Repeated},
 		{acceptedFor(2 * oneDay), Differs}, {acceptedFor(0), Differs},
 	}...), func(*testing.T, *State, []Outcome) {})
+}
+
+func TestAllIsStampedInTheFirstPeriodUntilABriefBuild(t *testing.T) {
+	raised := turn{&wire.Fact{Kind: &wire.Fact_ProtocolRaised{ProtocolRaised: 10}}, Recorded}
+	founded := append(hours(0, FirstPeriod*oneDay), raised)
+	for name, c := range map[string]struct {
+		before []turn
+		want   bool
+	}{
+		"later in that period": {slices.Concat(founded, hours(FirstPeriod*oneDay, FirstPeriod*oneDay+12*time.Hour)), true},
+		"in the next period":   {slices.Concat(founded, hours(FirstPeriod*oneDay, (FirstPeriod+1)*oneDay)), false},
+		"after a brief build":  {slices.Concat(founded, []turn{{acceptedFor(oneDay), Recorded}}), false},
+		"in an older cluster":  {append(hours(0, FirstPeriod*oneDay+3*time.Hour), raised), false},
+	} {
+		play(t, append(c.before, turn{accepted("b", "ada"), Recorded}), func(t *testing.T, s *State, _ []Outcome) {
+			if build, _ := s.Build("b"); build.GetAllStamped() != c.want {
+				t.Errorf("%s: got %v", name, build)
+			}
+		})
+	}
 }

@@ -106,6 +106,7 @@ func (a *application) passTime(fact *wire.TimePassed) Outcome {
 	before := a.Calendar()
 	calendar := &wire.Calendar{Age: max(before.GetAge(), fact.GetAge()), Retention: fact.GetRetention(), Periods: slices.Clone(before.GetPeriods())}
 	calendar.Ticks = max(before.GetTicks(), fact.GetTicks())
+	calendar.AllStamped = before.GetAllStamped() && fact.GetPeriod() <= FirstPeriod
 	if number := fact.GetPeriod(); number > before.Present().GetNumber() {
 		calendar.Periods = append(calendar.Periods, &wire.KeptPeriod{Number: number, Began: calendar.GetAge(), FirstAccepted: number})
 	}

@@ -61,6 +61,9 @@ func (a *application) raiseProtocol(protocol uint32) Outcome {
 	if int(protocol) <= a.RecordedProtocol() {
 		return Outcome{Verdict: Repeated}
 	}
+	if protocol >= 10 && a.RecordedProtocol() == 0 {
+		a.noteFounding()
+	}
 	a.batch.SetNumbers(protocolKey, uint64(protocol))
 	a.protocol.Store(uint64(protocol))
 	if behaviour := step.BehaviourAt[int(protocol)]; behaviour > a.Floor().Behaviour {

@@ -165,7 +165,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 		Id: fact.GetId(), Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
 		RecipeFile:    fact.GetRecipeFile(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(period),
-		KeptFor: fact.GetKeptFor(), AllStamped: fact.GetAllStamped(),
+		KeptFor: fact.GetKeptFor(), AllStamped: a.noteAccepted(fact),
 	}
 	a.putUnfinished(build)
 	return Outcome{Verdict: Recorded, Build: build}

@@ -69,8 +69,8 @@ type NodeConfig struct {
 	// Retention counts while this scheduler leads. Without it, the last leader's does.
 	Retention Retention `json:"retention,omitempty"`
 	// BatchRetention is how long a batch build that names no time is kept, while this scheduler leads. It frees the
-	// room of CI's intermediate files sooner. Off, since their logs go too. Set it when the cache runs short. The gain
-	// is in journal/short-retention.md.
+	// room of CI's intermediate files sooner. Off, since their logs go too. Set it when the cache runs short. A day in
+	// place of a week holds about a third of the bytes; see journal/short-retention.md.
 	BatchRetention Retention `json:"batch_retention,omitempty"`
 	// RepairAfter is how long a cache node is dead before others take over its share, while this scheduler leads.
 	RepairAfter RepairDelay `json:"repair_after,omitempty"`
