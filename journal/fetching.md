@@ -23,7 +23,8 @@ One identity may come with many lists of URLs, and a dead mirror in one branch m
 | **One task, and a failure that says which command it tried** | Chosen. The builds that gave that command fail, and the task runs again with another's. |
 
 The report carries the command's digest, so this holds for a lease that a new leader has adopted. The digest covers the timeout too, so an impatient build cannot fail a patient one.
-A build may wait for another's URLs before its own are tried. Within one build the evaluator makes one want for an identity, so it tries one step's URLs, and blames that step.
+
+At first a build waited until the other's URLs had failed. A tester measured 123 s behind a server that stalled. Now its own URLs are tried beside the others after 5 s, and the first success ends both runs. [One build with two lists](bugs/two-lists-in-one-build.md) is still open.
 
 ## The prefixes
 

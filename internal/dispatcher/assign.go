@@ -169,7 +169,7 @@ func (as *assigner) leaseAs(
 		lease.Origin = &wire.Origin{Build: a.owner.id}
 	}
 	if t.spec.Command.Fetch() != nil {
-		lease.FetchFrom = as.config.FetchFrom()
+		lease.FetchFrom, a.fetches = as.config.FetchFrom(), t.spec.Command
 	}
 	if t.against != (step.ID{}) {
 		lease.Against = t.spec.Against[:]

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -39,6 +40,8 @@ func (tm *term) gave(name leaseName) bool {
 
 // An attempt lasts from a lease to the acknowledgement of its report.
 type attempt struct {
+	fetches step.EncodedCommand // its command, if it is a fetch that this cell has leased
+
 	name       leaseName
 	key        taskKey
 	families   []content.Digest // in which its result may be filed

@@ -128,17 +128,22 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 		!slices.ContainsFunc(wd.Fleet.Staffed, mispaces) {
 		return
 	}
-	var long []*attempt
+	var long, fetches []*attempt
 	for _, b := range wd.Fleet.Roster() {
 		for a := range occupants(b) {
 			t := a.task
 			if t == nil || t.spec == nil || a.slots == 0 && (a.proposed || !b.IsStarved()) {
 				continue
 			}
-			if wd.describe(t); wd.now-a.started > 2*t.usual+lateMargin {
+			if t.fetch != nil { // its time says nothing of its builder
+				fetches = append(fetches, a)
+			} else if wd.describe(t); wd.now-a.started > 2*t.usual+lateMargin {
 				long = append(long, a)
 			}
 		}
+	}
+	for _, a := range slices.SortedFunc(slices.Values(fetches), compareAttempts) {
+		wd.tryOtherURLs(a)
 	}
 	slices.SortFunc(long, compareAttempts)
 	markWidespread(long)
@@ -165,7 +170,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 
 func (a *attempt) mayGetBackup() bool {
 	t := a.task
-	return t != nil && t.spec != nil && !t.backedUp && !t.rerun && t.fetch == nil && len(t.attempts) == 1
+	return t != nil && t.spec != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1
 }
 
 func (wd *watchdog) isOverdue(a *attempt) bool {

@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/mirror"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -15,6 +16,9 @@ import (
 // MaxFetchesPerServer bounds how many fetches of one priority a cell lets out to one server at once, by their first
 // URLs. Each priority has its own count, or batch fetches that wait for a slot would hold up urgent ones.
 const MaxFetchesPerServer = 16
+
+// FetchPatience is how long a build waits for the URLs of another, before its own are tried beside them.
+const FetchPatience = 5 * time.Second
 
 // fetching is the part of a task that only a fetch has.
 type fetching struct {
@@ -52,7 +56,10 @@ func (bd *board) noteFetch(t *task, b *build, want step.Want) {
 			bd.setState(t, idle) // for another line
 		}
 	}
-	t.fetch.wants[b] = want.Task
+	if t.fetch.wants[b] = want.Task; t.state == held && want.Command != t.spec.Command {
+		t.spec = want.Task // whose server may have no line
+		bd.setState(t, idle)
+	}
 }
 
 // holdsBack reports whether t is a fetch that must wait for a place at its server, and then puts it in line.
@@ -94,6 +101,23 @@ func (bd *board) leaveServer(t *task) {
 	}
 	if line.placed == 0 {
 		delete(bd.servers, at)
+	}
+}
+
+// tryOtherURLs starts a second run beside a slow fetch, if a build that gave other URLs waits for it.
+func (wd *watchdog) tryOtherURLs(a *attempt) {
+	t := a.task
+	if len(t.attempts) > 1 || a.fetches == "" || wd.now-a.started < FetchPatience {
+		return
+	}
+	for _, w := range t.waiters() {
+		if want := t.fetch.wants[w.build]; !w.build.dropped && want.Command != a.fetches {
+			if free := slices.IndexFunc(t.pool.Free, t.startsOn); free >= 0 {
+				t.spec, t.backedUp = want, true
+				wd.slots.lease(t, w.build.shareIn(t.pool), t.pool.Free[free], false)
+			}
+			return
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -88,6 +89,31 @@ func TestAFetchFailsOnlyThoseWhoGaveItsURLs(t *testing.T) {
 	w.WaitFails("fetch_failed", bad)
 	if got := w.Cat(w.Wait(good).Outputs["out"]); got != "file" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAFetchDoesNotWaitForAnothersStalledServer(t *testing.T) {
+	t.Parallel()
+	s := newFileServer(t)
+	w := harness.Up(t, small("--slots=2", "--fetch-from", s.URL)...).Workspace(t)
+	stalled := w.Detach(w.WriteRecipe("stalled.json", harness.Only(s.fetch("/held/file"))))
+	harness.Await(t, "the first request", func() bool { return s.waiting.Load() == 1 })
+	w.Build(w.WriteRecipe("good.json", harness.Only(s.fetch("/file"))))
+	w.Wait(stalled) // which would have failed first
+}
+
+func TestOneBuildTriesTheURLsOfEachFetch(t *testing.T) {
+	testkit.KnownBug(t, "two-lists-in-one-build", "the good URL was never asked")
+	t.Parallel()
+	s := newFileServer(t)
+	w := harness.Up(t, small("--fetch-from", s.URL)...).Workspace(t)
+	for i, order := range [][2]string{{"/absent/", "/"}, {"/", "/absent/"}} {
+		steps := harness.Steps{"a": s.fetch(fmt.Sprint(order[0], i)), "b": s.fetch(fmt.Sprint(order[1], i))}
+		project := w.WriteRecipe("build.json", recipe{Steps: steps, Outputs: names{"a": "a^out", "b": "b^out"}})
+		s.asked.Store(0)
+		if w.Quarry("build", project, "--keep-going").Code != 0 && s.asked.Load() < 2 {
+			t.Error("the good URL was never asked")
+		}
 	}
 }
 
