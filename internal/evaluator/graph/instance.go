@@ -47,7 +47,7 @@ type pageState struct {
 	targets []int32         // by dependency, once known: 1 + the place in instance.steps of the step that it names
 	start   int32           // the number of steps before the page
 	pending int32           // its nodes, for whose sake targets outlasts a rest
-	entered bool
+	begun   int32           // its steps, but for those that fans have taken
 }
 
 type position struct{ page, index uint32 }
@@ -148,10 +148,6 @@ func (r *recipes) hold(in *instance, page uint32) *pageState {
 	}
 	if uses > 2*dependencies {
 		p.keepValues()
-	}
-	if !p.entered {
-		p.entered = true
-		p.prefetch()
 	}
 	return p
 }

@@ -146,6 +146,9 @@ func (p *Page) weigh() int64 {
 	return p.Bytes() + int64(weight)
 }
 
+// prefetchAfter is how many of a page's steps a walk must begin before it seems that no fan will take the others.
+const prefetchAfter = 8
+
 // prefetch reads a word of each cache line that the page's hits will. A visit meets
 // those misses one after another, and here the processor has many under way at once.
 func (p *Page) prefetch() {
