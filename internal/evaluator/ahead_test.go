@@ -5,10 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -58,6 +61,15 @@ func TestGeneratorsAreWantedBeforeOthersAreOpened(t *testing.T) {
 
 // Each commit edits and rewires steps, so that some leads are wrong and some edited steps are not needed.
 // The twin forgets all between builds, and so has no leads.
+// inNoOrder takes out of a result the order in which its steps ran.
+func inNoOrder(result evaluator.Result) evaluator.Result {
+	for i, ran := range result.Ran {
+		result.Ran[i].Entry = &step.Entry{ID: ran.Entry.ID, Outputs: ran.Entry.Outputs}
+	}
+	slices.SortFunc(result.Ran, func(a, b step.Ran) int { return strings.Compare(a.Name, b.Name) })
+	return result
+}
+
 func TestLeadsChangeNothingButTheOrder(t *testing.T) {
 	const count = 1200
 	for seed := range uint64(4) {
@@ -81,7 +93,8 @@ func TestLeadsChangeNothingButTheOrder(t *testing.T) {
 		for commit := range 12 {
 			sealed := seal(maps.Clone(steps), from("0"))
 			twin.memo = evaluator.NewMemo(1 << 24)
-			if got, want := f.build(sealed), twin.build(sealed); !reflect.DeepEqual(got, want) || !maps.Equal(f.runs, twin.runs) {
+			got, want := inNoOrder(f.build(sealed)), inNoOrder(twin.build(sealed))
+			if !reflect.DeepEqual(got, want) || !maps.Equal(f.runs, twin.runs) {
 				t.Fatalf("seed %d, commit %d: got %+v after %d runs, want %+v after %d", seed, commit, got, len(f.runs), want, len(twin.runs))
 			}
 			for range 1 + random.IntN(8) {

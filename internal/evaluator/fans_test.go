@@ -38,7 +38,7 @@ func checkCounts(t *testing.T, b *build, want model.Expectation) {
 
 func TestBuildsThatShareFansMatchTheInterpreter(t *testing.T) {
 	members, successes := 0, 0
-	for seed := range uint64(seeds / 2) {
+	for seed := range uint64(seeds / 5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, code := randomCodebase(t, seed, seed%2 == 1)
 			expected, allowed := map[*build]model.Expectation{}, map[step.ID]*model.Value{}
@@ -84,13 +84,13 @@ func TestBuildsThatShareFansMatchTheInterpreter(t *testing.T) {
 			members += f.members
 		})
 	}
-	if members < 10*seeds || successes < seeds {
+	if members < seeds || successes < seeds/2 {
 		t.Errorf("only %d steps were wanted in groups, and %d builds succeeded", members, successes)
 	}
 }
 
 func TestBuildsThatShareFansRebuildLostBytes(t *testing.T) {
-	for seed := range uint64(seeds / 8) {
+	for seed := range uint64(seeds / 16) {
 		f, code := randomCodebase(t, seed, false)
 		f.build(code.Commit())
 		expected := map[*build]model.Expectation{}

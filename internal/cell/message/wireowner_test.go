@@ -31,6 +31,8 @@ func fill(value reflect.Value, next *int) {
 		value.SetInt(int64(*next) * int64(time.Microsecond))
 	case kind == reflect.TypeFor[step.Mask]():
 		value.SetUint(1) // the only member
+	case kind == reflect.TypeFor[wire.Priority]():
+		value.SetInt(int64(wire.Batch)) // a decoder takes no number that is no priority
 	case value.CanInt():
 		value.SetInt(int64(*next%100 + 1))
 	case value.CanUint():

@@ -31,8 +31,8 @@ var bugs = []bug{
 	},
 	{
 		"a dropped waiter (it joined a running step)", "internal/dispatcher/board.go",
-		"t.waiters = append(t.waiters, joiner)",
-		"if t.state != running { t.waiters = append(t.waiters, joiner) }",
+		"t.listed = append(t.listed, joiner)",
+		"if t.state != running { t.listed = append(t.listed, joiner) }",
 		storms,
 	},
 	{
@@ -321,7 +321,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a second backup", "internal/dispatcher/backup.go",
-		"!t.backedUp && !t.rerun && len(t.attempts) == 1", "!t.rerun",
+		"!t.backedUp && !t.rerun && t.fetch == nil && len(t.attempts) == 1", "!t.rerun",
 		farmStorms,
 	},
 	{
