@@ -68,7 +68,7 @@ func TestPromisesHoldThroughTheLossOfZones(t *testing.T) {
 
 func TestPromisesHoldWhileTheFarmIsDivided(t *testing.T) {
 	mustPass(t, "--loopback", "--seed=1", "--duration=15s", "--clients=3", "--pause=400ms", "--shared-steps=0",
-		"--faults=divide,kill,pause")
+		"--mirror", "--faults=divide,kill,pause")
 }
 
 func TestPromisesHoldThroughAnUpgrade(t *testing.T) {

@@ -31,12 +31,13 @@ type load struct {
 	pause     time.Duration  // the mean rest between one client's scenarios
 	retention time.Duration  // 0 if nothing will be collected
 	retain    time.Duration  // that some builds ask for, or 0
+	mirror    string         // its address, if there is one
 	bucket    *faults.Bucket // if there is one to damage
 
 	later func(time.Duration, func() error) // acts at a later time, unless the load has ended
 	run   string
 
-	scenarios, actions, probes, images, damages atomic.Int64
+	scenarios, actions, probes, images, damages, fetches atomic.Int64
 }
 
 // until starts scenarios until stop is closed, and returns when the last has ended.
@@ -103,6 +104,9 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 func (l *load) scenario(s session, rng *rand.Rand) error {
 	if s.client.Bazelrc != "" && rng.IntN(4) == 0 {
 		return l.action(s, rng)
+	}
+	if l.mirror != "" && s.client.Program == l.newest() && rng.IntN(3) == 0 {
+		return l.fetch(s, rng)
 	}
 	n := int(l.scenarios.Add(1))
 	oneIn := func(n int) bool { return rng.IntN(n) == 0 }
@@ -188,6 +192,8 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 	}
 	return s.err
 }
+
+func (l *load) newest() string { return l.programs[len(l.programs)-1] }
 
 // session runs commands in turn, and does nothing more after an error of the harness.
 type session struct {

@@ -31,7 +31,7 @@ func (r *release) revisit(ctx context.Context) error {
 		r.image = r.pin(s, "image", e.Job.Reference)
 	}
 	toPin := job(workload.Witness, r.visits)
-	if s.client.Program == r.programs[len(r.programs)-1] {
+	if s.client.Program == r.newest() {
 		toPin.Retain = r.retain // so that only the pin keeps it
 	}
 	if r.build != "" {

@@ -29,7 +29,7 @@ func age(job *workload.Job, rng *rand.Rand) {
 // with them, and must keep those for the whole time. Such a job has no key, which would soon name another build.
 func (l *load) shorten(s session, job *workload.Job, rng *rand.Rand) {
 	repeatable := job.Shape == workload.Tree || job.Shape == workload.Bulk || job.Shape == workload.Observed
-	if repeatable && !job.Detach && s.client.Program == l.programs[len(l.programs)-1] && rng.IntN(3) == 0 {
+	if repeatable && !job.Detach && s.client.Program == l.newest() && rng.IntN(3) == 0 {
 		job.Retain, job.Key = l.retain, ""
 	}
 }

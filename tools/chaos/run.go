@@ -38,7 +38,7 @@ type settings struct {
 	shape                         faults.Shape
 	starvings, crowding           int
 	nonVoters, sharedSteps        int
-	loopback                      bool
+	loopback, mirror              bool
 	faults                        []string
 	builderCache, schedulerMemory int64
 }
@@ -171,6 +171,9 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 	if s.shape.SeaweedFS != "" && (s.loopback || s.clocks.Retention == 0) {
 		return nil, errors.New("--seaweedfs needs a private network and a short --retention")
 	}
+	if s.mirror && (!s.loopback || s.next != "") {
+		return nil, errors.New("--mirror needs --loopback, and no upgrade")
+	}
 	if s.retain > s.clocks.Retention {
 		return nil, errors.New("--retain needs a --retention that is no shorter")
 	}
@@ -196,6 +199,13 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 			calm, recovered := make(chan struct{}), false
 			l := s.newLoad(client, cluster.Users...)
 			l.bucket = cluster.Bucket
+			if s.mirror {
+				stop, err := l.startMirror(ctx)
+				if err != nil {
+					return nil, err
+				}
+				defer stop()
+			}
 			group.Go(func() error { return l.until(running, calm) })
 			group.Go(func() (err error) {
 				defer close(calm)

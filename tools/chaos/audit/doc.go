@@ -78,6 +78,8 @@
 //     --retention, only builds, actions or hits keep an image, each at nine tenths of that time after the last.
 //   - A build with --retain is kept for that time, and shortens nobody else's. Check: With --retain, a third of the
 //     trees ask for it, and so does the build that is pinned. Each build is fetched at nine tenths of its own time.
+//   - A fetch gives the right bytes, and fails only for its own URLs. Check: With --mirror, builds share a file, each
+//     with another bad URL first. Only those with no good one may fail.
 //   - A damaged or deleted object of a bucket is made again. Check: With --seaweedfs, all copies of a blob are harmed.
 //     Once cat has missed it, the next build must succeed, and all that it reports must be there.
 //   - A pin needs only one good copy. Check: All but one are harmed, the newest among them, and the blob is fetched two

@@ -55,7 +55,8 @@ func (v *Verdict) ending(h *history, b *build, clocks Clocks) {
 		if (b.cancelled.IsZero() || b.cancelled.After(b.end.End)) && !h.maySupersede(b) {
 			v.Broke(record.BuildsEnd, "build %s of %+v was cancelled by nobody", b.id, b.job)
 		}
-	case failure.Name == "step_failed" && b.job.Shape == workload.Coin: // see reports
+	case failure.Name == "step_failed" && b.job.Shape == workload.Coin, // see reports
+		failure.Name == "fetch_failed" && b.job.DeadEnd:
 		v.Failed++
 	case blamesHandBacks(failure) && h.mostHandBacks(b, clocks) >= record.MostHandBacks,
 		failure.Name == "builder_lost" && h.mostDeaths(b.submitted, b.end.End) >= 5,

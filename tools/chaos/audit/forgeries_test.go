@@ -114,6 +114,15 @@ func TestABriefBuildShortensOnlyItsOwnTime(t *testing.T) {
 	)
 }
 
+func TestOnlyAFetchWithNoGoodURLMayFail(t *testing.T) {
+	expectCaught(t, Clocks{}, func() events {
+		return events{during(0, 1, built("one", workload.Job{Shape: workload.Fetching, DeadEnd: true}, "fetch_failed"))}
+	},
+		forgery{"failed with", edit(0, func(e *record.Event) { e.Job.DeadEnd = false })},
+		forgery{"failed with", edit(0, func(e *record.Event) { e.Stdout = built("one", *e.Job, "timeout").Stdout })},
+	)
+}
+
 func TestOnlyTwentyNoticesExcuseTheLimitOfHandBacks(t *testing.T) {
 	const blamed = "failed with {Name:limit_exceeded"
 	expectCaught(t, Clocks{}, func() events {

@@ -42,6 +42,7 @@ const (
 	Rooted   Shape = "rooted"   // two steps on an image that put has stored
 	Observed Shape = "observed" // a workspace generator, and a step on a source that it did not read
 	Timed    Shape = "timed"    // Revision steps that take Seconds, and whose processes can be told apart
+	Fetching Shape = "fetching" // a fetch from the Mirror, whose first URL is a bad one, and a step that uses it
 	Probing  Shape = "probing"  // one step that passes over its own time limits, and says whether any passed
 )
 
@@ -60,6 +61,9 @@ type Job struct {
 	InTurn    bool   `json:"in_turn,omitempty"`   // each of them needs the one before
 	Apart     bool   `json:"apart,omitempty"`     // or has a command of its own, so that they fall into all cells
 	Limited   bool   `json:"limited,omitempty"`   // and passes over a time limit of its own each second
+
+	Mirror  string `json:"mirror,omitempty"`   // the address from which a Fetching job fetches
+	DeadEnd bool   `json:"dead_end,omitempty"` // it has only a bad URL, so it fails unless another job brings the file
 
 	User    string `json:"user"`
 	Key     string `json:"key,omitempty"`
@@ -109,7 +113,8 @@ type table = map[string]string
 
 type step struct {
 	Inputs  table    `json:"inputs,omitempty"`
-	Run     []string `json:"run"`
+	Run     []string `json:"run,omitempty"`
+	Fetch   *fetch   `json:"fetch,omitempty"`
 	Outputs table    `json:"outputs,omitempty"`
 	Recipes table    `json:"recipes,omitempty"`
 	Timeout string   `json:"timeout,omitempty"`
@@ -159,6 +164,8 @@ func (j Job) plan() (r recipe, sources table) {
 		r, sources = j.observed()
 	case Timed:
 		r, sources = j.timed()
+	case Fetching:
+		r, sources = j.fetching()
 	case Probing:
 		r, sources = j.probing()
 	default:
@@ -199,6 +206,8 @@ func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
 		return j.timedFiles(), j.Revision
 	case Probing:
 		return map[string]File{"out": j.probeAnswers()}, 1
+	case Fetching:
+		return map[string]File{"out": regular(j.Name() + mirrored(j.fetched()))}, 2
 	case Many:
 		return j.manyFiles(), 1
 	case Fan, Long:
