@@ -234,6 +234,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Simulating the cluster](simulation.md) | The real decision code runs on a simulated network, disk and clock, and one seed replays a failure. |
 | [The recorded check under partitions](recorded-check.md) | Faults overlap in a private network, and fixed sequences aim at the forks that chance misses. |
 | [Judging the promises of 0.8](judging-the-new-promises.md) | Which check judges what, and how a lawful backup is told from a needless run. |
+| [Checking cells, short retention and fetches](checking-cells.md) | Which new promise is judged under faults, and what the first runs found. |
 | [Past runs of the checks](past-checks.md) | Each version's runs, and the bugs that were planted in the simulator. |
 | [Serious bugs](bugs.md) | Each bug that could lose data, hang a build or give a wrong answer. Reading found most of them. |
 | [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |

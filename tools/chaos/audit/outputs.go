@@ -67,7 +67,8 @@ func (v *Verdict) listings(b *build) {
 		for _, step := range lines[record.Step](e) {
 			how[step.ID] = step.How
 			want := b.job.Printed(step.Name, files)
-			if files != nil && step.Log != want && b.job.Shape != workload.Coin {
+			varies := b.job.Shape == workload.Coin || b.job.Shape == workload.Fetching && step.Name == workload.FetchStep
+			if files != nil && step.Log != want && !varies {
 				v.Broke(record.OutputsKept, "%s gives %s the log %q; want %q", cite(e), step.Name, step.Log, want)
 			}
 		}

@@ -32,6 +32,9 @@ var Mirror = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, file)
 })
 
+// FetchStep is the name of the fetch. Its log tells which URLs were tried, and those may be another job's.
+const FetchStep = "file"
+
 var badManners = []string{"lying", "stalling", "vanishing", "lacking"}
 
 func mirrored(name string) string { return repeat("FILE "+name, 100_000) }
@@ -58,9 +61,9 @@ func (j Job) fetching() (recipe, table) {
 	}
 	return recipe{
 		Steps: map[string]step{
-			"file": {Fetch: source},
+			FetchStep: {Fetch: source},
 			"use": {
-				Inputs: table{"file": "file^out", "in": "./in"}, Run: shell("cat in file >out"), Outputs: table{"out": "out"},
+				Inputs: table{"file": FetchStep + "^out", "in": "./in"}, Run: shell("cat in file >out"), Outputs: table{"out": "out"},
 			},
 		},
 		Outputs: table{"out": "use^out"},
