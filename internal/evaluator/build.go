@@ -469,8 +469,8 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		if len(answer.Missing) > 0 {
 			missing, heldUp = append(missing, answer.Missing...), answer.ID
 		}
-		b.graph.Resolver.AnswerMember(answer)
 	}
+	b.graph.Resolver.AnswerMembers(news.Members)
 	if b.graph.Ended() {
 		return nil
 	}

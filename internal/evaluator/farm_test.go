@@ -399,6 +399,7 @@ func (b *build) Full() bool { return b.farm.mostWants != 0 && b.wants > max(b.fa
 
 // WantGroups passes on the members that the build does not wait for yet, as a shard does.
 func (b *build) WantGroups(groups []step.GroupWant) {
+	defer b.farm.discount(time.Now())
 	if b.grouped == nil {
 		b.grouped = map[step.ID]askedInGroups{}
 	}
@@ -427,7 +428,11 @@ func (b *build) WantGroups(groups []step.GroupWant) {
 	}))
 }
 
+// discount takes the farm's own work out of the time of evaluation.
+func (f *farm) discount(began time.Time) { f.evaluating -= time.Since(began) }
+
 func (b *build) Want(wants []step.Want) {
+	defer b.farm.discount(time.Now())
 	if b.alone == nil {
 		b.alone = map[step.ID]bool{}
 	}

@@ -84,7 +84,6 @@ func BenchmarkColdCrowd(b *testing.B) {
 		f, runs := newFarm(b, 1, hasher), map[step.ID]*run{}
 		f.losesNothing = true
 		f.dispatch = func(from *build, wants []step.Want) {
-			defer func(began time.Time) { f.evaluating -= time.Since(began) }(time.Now())
 			for _, want := range wants {
 				if runs[want.ID] == nil {
 					runs[want.ID] = &run{Want: want}

@@ -51,6 +51,11 @@ type member struct {
 	place      uint8 // among the fan's dependencies, and in its group
 }
 
+// nodeBelow returns a node that only names the member, as one that parent needs.
+func (m *member) nodeBelow(parent *node) *node {
+	return &node{in: parent.in, at: m.at, name: m.name, kind: commandNode, parent: parent}
+}
+
 // A source is a step that members need, with what it gave them.
 type source struct {
 	name, output string

@@ -2,6 +2,8 @@ package graph
 
 import (
 	"cmp"
+	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -82,8 +84,56 @@ func (ws *waits) leaveGroups() {
 	ws.groups, ws.members = nil, 0
 }
 
-// AnswerMember is Answer for a member of a group. The graph need not be restarted after any answer.
-func (rs *resolver) AnswerMember(answer step.GroupAnswer) {
+// AnswerMembers is Answer for members of groups. The graph need not be restarted after any of them.
+func (rs *resolver) AnswerMembers(answers []step.GroupAnswer) {
+	if cap(rs.Ran)-len(rs.Ran) < len(answers) { // so that it grows once
+		rs.Ran = slices.Grow(rs.Ran, rs.waits.members+rs.waits.table.Len())
+	}
+	for some := range slices.Chunk(answers, answersAtOnce) {
+		rs.waits.prefetchFor(some)
+		for _, answer := range some {
+			rs.answerWaits(answer)
+		}
+	}
+}
+
+const answersAtOnce = 32
+
+// prefetchFor is Page.prefetch for answers. Each leads through a chain of six objects that the processor has not seen
+// lately, so this goes down all the chains one link at a time.
+func (ws *waits) prefetchFor(answers []step.GroupAnswer) {
+	var links [answersAtOnce]struct {
+		*groupWait
+		*member
+		*instance
+	}
+	found, sum := links[:0], 0
+	var places [answersAtOnce]int
+	for _, answer := range answers {
+		if w := ws.groups[answer.Group]; w != nil {
+			places[len(found)], found = answer.Place, found[:len(found)+1]
+			found[len(found)-1].groupWait = w
+		}
+	}
+	for i := range found {
+		w := found[i].groupWait
+		found[i].member, found[i].instance = &w.fan.members[w.shared.members[places[i]]], w.node.in
+	}
+	for i := range found {
+		sum += int(found[i].instance.pages[found[i].at.page].start) + int(found[i].resolution.image[0])
+	}
+	for i := range found {
+		if result := found[i].resolution.result.Load(); result != nil && found[i].cellAt(found[i].at).result != nil {
+			sum += int(result.Entry.Index) + int(result.Entry.Reports.Size+result.bulk)
+			if outputs := result.Entry.Outputs; len(outputs) > 0 {
+				sum += len(outputs[0].Name)
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (rs *resolver) answerWaits(answer step.GroupAnswer) {
 	if answer.Failure != nil {
 		rs.failures.noteAnswered(answer.Answer)
 	}
@@ -104,17 +154,19 @@ func (rs *resolver) AnswerMember(answer step.GroupAnswer) {
 
 func (rs *resolver) answerMember(w *groupWait, answer step.GroupAnswer) {
 	m, in := &w.fan.members[w.shared.members[answer.Place]], w.node.in
-	n := node{in: in, at: m.at, name: m.name, kind: commandNode, parent: w.node}
 	if answer.Failure != nil {
-		rs.failures.failRun(&n, answer.ID)
+		rs.failures.failRun(m.nodeBelow(w.node), answer.ID)
 		return
 	}
 	woken := waiter{node: w.node, reference: m.dependency}
 	if c, r := in.cellAt(m.at), m.resolution; answer.Entry != nil && c.result == cellWanted {
-		result := rs.remember(&n, r, answer.Entry)
+		result := rs.memo.resultOf(r)
+		if result == nil || result.epoch.Load() < rs.epoch || !result.is(answer.Entry) { // or else another build has had it
+			result = rs.remember(m.nodeBelow(w.node), r, answer.Entry)
+		}
 		if !result.isIn(rs.config.Quarantine, r) && rs.config.Policy.Accepts(r.id, &result.Entry) {
 			rs.needRetained(result)
-			rs.count(m.name, result)
+			rs.count(m.name, result, false)
 			c.result, woken.plain, rs.working.used = result, true, true
 			rs.nodes.resultBytes += resolutionBytes + result.bulk
 		}

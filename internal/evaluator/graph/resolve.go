@@ -138,17 +138,17 @@ func (rs *resolver) completeCommand(n *node, r *resolution, result *Result) {
 }
 
 func (rs *resolver) completeWith(n *node, result *Result) {
-	rs.count(n.name, result)
+	rs.count(n.name, result, step.IsSealerName(n.name))
 	rs.nodes.complete(n, result)
 }
 
 // count notes that the step of that name has its result.
-func (rs *resolver) count(name string, result *Result) {
+func (rs *resolver) count(name string, result *Result, isSealer bool) {
 	if result.Entry.Reports.Size > 0 {
 		rs.Reported = append(rs.Reported, &result.Entry)
 	}
 	switch {
-	case step.IsSealerName(name):
+	case isSealer:
 	case result.Entry.Index > rs.config.AcceptedIndex || rs.config.Check && !result.Entry.Unreproducible:
 		rs.progress.Ran++
 		rs.Ran = append(rs.Ran, step.Ran{Name: name, Entry: &result.Entry})

@@ -39,8 +39,7 @@ func (k *walker) holds(f *fan, n *node) bool {
 		}
 		c := n.in.cellAt(s.at)
 		if c.result == nil {
-			by := &f.members[s.neededBy]
-			k.begin(k.newStep(&node{in: n.in, at: by.at, name: by.name, kind: commandNode, parent: n}, s.at, s.selections))
+			k.begin(k.newStep(f.members[s.neededBy].nodeBelow(n), s.at, s.selections))
 		}
 		if value := k.given(s, c); value == nil || *value != s.value {
 			return false
@@ -84,7 +83,7 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 				continue
 			}
 			rs.needRetained(result)
-			rs.count(m.name, result)
+			rs.count(m.name, result, false)
 			c.result, k.working.used = result, true
 			k.nodes.resultBytes += resolutionBytes + result.bulk
 		} else if tasks[m.place] = k.wantedTask(f, m, shared, in); tasks[m.place] != nil {
