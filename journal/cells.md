@@ -138,6 +138,10 @@ Two things cross cells that did not before. A rerun against another identity's e
 
 Files: `evaluator`; `leader/shard/{build,evaluation,memory,wants,wantset}.go`; `owner/wants.go`; `cell/wants.go`; `BuildUpdate` and `Delivery` in `cell/message/owner.go`; `dispatcher/{board,joining,shares,task,tasks}.go`; `dispatcher/queue`; `insight/timeline`.
 
-1. Let a shard keep one graph for its builds. That touches no message, so it can begin at once.
-2. State wants by the page, with a mask for each build. Agree on the shape of `BuildUpdate` with A before its step 3 fixes the wire form. A page must be cut for each cell, so keep the route with the shard's task: `route.Split` now hashes the command for every want.
-3. Keep masks in the waiters of the dispatcher, and in the recordings.
+Builds share [fans, and want them as groups](fans.md), with a mask for each build from the shard to the dispatcher. What remains:
+
+1. Answers still go to each build one by one, and are now over half of what an heir costs its scheduler. A stream could carry each once, and a build could hear of a group only when all of it has ended.
+2. The first build of a rebuild on each shard still identifies and wants every step by itself. So neighbouring builds should go to one shard.
+3. Every heir still announces its links. Only a herd's last steps differ, so most of those hints could go once for each shard.
+4. A build that states its wants again to a cell that has had them takes the slow way for each.
+5. A herd has only the builders of [one cell](herds.md#with-cells-and-twenty-builders-to-a-machine).

@@ -17,3 +17,21 @@ The median build of Day differs from the one before in 140 nodes of 41,000, and 
 So a fan decides nothing that the walk would not. Queries use no fans, and the tests compare builds with queries, with builds that have no memo cache, and with the interpreter.
 
 A group's members are not looked up in the trace, since another build is waiting for them. An entry may exist all the same, and be in quarantine for this build. So each answer is judged as a hit would be.
+
+## From the shard to the dispatcher
+
+A group is one immutable object, which each part knows again by its address. The shard holds its tasks once. The owner finds their cells once. A stream carries it once, and then a number and a mask for each build. In the dispatcher, the first build to want a member gets a waiter as before, and later ones only a bit.
+
+The plan was pages of 64 tasks, numbered as they come. Those would fill better, since a library's 30 compiles are divided among all cells. But each build would have to find the page and the bit of each step, and it is just those look-ups that cost.
+
+Twenty places in the dispatcher read a task's waiters. Those on every step's way now go through the masks too. All others first turn a task's heirs into waiters, so failures, parking, new images and other sizes of memory have the code that they had. A test plays random histories with single wants and with groups, and demands the same leases, answers and counts. It found two differences: a share that was opened too early, and a lease whose owner was not replaced.
+
+Storing a timeline cost 4 µs a want, more than all else together. A build that inherits over 4,096 steps now stores the spans of its own steps, and of the first 64 and the last 2,048 to end.
+
+## What did not work, or is not built
+
+- **Fans with gaps.** At first a fan could leave out the members that an edit had changed. Such a fan cannot be kept, and making one for a single use cost a build with 1,200 scattered edits 12% more than the walk. Now that library is walked.
+- **One look at all waiters slipped onto the usual way**, where a success clears a record of delays. It turned every heir into a waiter just before the end, and groups gained nothing until a profile showed it.
+- **Results with three outputs were never taken from a fan**, since those are kept apart. Only the tests' coverage showed that.
+- **Skipping hints for a step whose inputs were light last time** lost those of a link whose one input is a merged directory. Now only steps that take nothing but files are skipped.
+- **Hearing of a group only when it has ended** would spare most of what an answer costs. It is not built: libraries all end near the end of a rebuild, so progress and hints would stand still until then.

@@ -9,10 +9,12 @@
 // about 64 steps, and neighbouring commits share nearly all their pages. Each scheduler keeps pages
 // in a memo cache, with the entry that each step last led to. The walk goes first to the steps that
 // have changed, to generators, and in a rebuild to the longest steps, which then run while the rest
-// is walked.
+// is walked. Sets of alike steps, such as the compiles of one library, are not visited at all while
+// they are unchanged: see graph/fan.go.
 //
 // A build wants every step that is no hit, even if hundreds of other builds need it too. That gives
-// it its fair share, and keeps the step going when the others are cancelled.
+// it its fair share, and keeps the step going when the others are cancelled. It wants those of such a
+// set as one step.Group, which all those builds share.
 //
 // A list of a build's steps is stored when it is pinned. One that depends on content that was gone
 // is stored when it is first asked for. The one outcome that cannot be derived again is a rerun that
