@@ -117,7 +117,11 @@ func (bd *board) WantGroups(buildID string, groups []step.GroupWant) {
 	}
 	var rest []step.GroupWant
 	for _, want := range groups {
-		if g := bd.groupOf(want.Group); g != nil && !b.restating && (len(bd.takeover.failures) == 0 || !bd.resumes(b)) {
+		switch g := bd.groupOf(want.Group); {
+		case g == nil:
+		case b.restating: // it may be waiting for the others in any way
+			want.Mask &^= g.maskOf(b)
+		case len(bd.takeover.failures) == 0 || !bd.resumes(b):
 			want.Mask &^= bd.inherit(b, g, want.Mask&g.members)
 		}
 		if want.Mask != 0 {
@@ -130,6 +134,15 @@ func (bd *board) WantGroups(buildID string, groups []step.GroupWant) {
 			bd.enrol(b, want.Group, place)
 		}
 	}
+}
+
+func (g *group) maskOf(b *build) (mask step.Mask) {
+	for _, h := range g.heirs {
+		if h.build == b {
+			mask |= h.mask
+		}
+	}
+	return mask
 }
 
 func (bd *board) groupOf(source *step.Group) *group {

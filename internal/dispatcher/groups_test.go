@@ -17,16 +17,17 @@ import (
 // A history plays random events. Its wants come either in groups or one by one.
 type history struct {
 	*farm
-	random   *rand.Rand
-	inGroups bool
-	groups   []*step.Group
-	open     map[string]map[step.ID]bool // by build
-	said     strings.Builder
+	random    *rand.Rand
+	inGroups  bool
+	groups    []*step.Group
+	open      map[string]map[step.ID]bool // by build
+	restating map[string]bool
+	said      strings.Builder
 }
 
 func newHistory(t *testing.T, seed uint64, inGroups bool) *history {
 	r := &history{farm: newFarm(t), random: rand.New(rand.NewPCG(seed, 0)), inGroups: inGroups}
-	r.open = map[string]map[step.ID]bool{}
+	r.open, r.restating = map[string]map[step.ID]bool{}, map[string]bool{}
 	r.addBuilder("only", 5) // with several, the order in which a build lets go of its steps would choose among them
 	all := series("s", 30)
 	for i, place := range r.random.Perm(len(all)) {
@@ -50,7 +51,7 @@ func newHistory(t *testing.T, seed uint64, inGroups bool) *history {
 func (r *history) want(id string) {
 	g := step.GroupWant{Group: r.groups[r.random.IntN(len(r.groups))]}
 	for place, want := range g.Group.Wants {
-		if !r.open[id][want.ID] && r.random.IntN(8) > 0 {
+		if (!r.open[id][want.ID] || r.restating[id]) && r.random.IntN(8) > 0 {
 			g.Mask, r.open[id][want.ID] = g.Mask|1<<place, true
 		}
 	}
@@ -68,6 +69,10 @@ func (r *history) act(turn int) {
 		id := fmt.Sprint(turn)
 		r.open[id] = map[step.ID]bool{}
 		r.AddBuild(id, fmt.Sprint("user", r.random.IntN(3)), wire.Batch+wire.Priority(r.random.IntN(3)), false)
+	case roll < 6:
+		id := builds[r.random.IntN(len(builds))]
+		r.Restate(id)
+		r.restating[id] = true
 	case roll < 24:
 		r.want(builds[r.random.IntN(len(builds))])
 	case roll < 27:
