@@ -166,7 +166,7 @@ func (c *Cell) apply(outcome *state.Outcome) {
 
 func (c *Cell) heedProtocol() {
 	c.dispatcher.Fleet.SetFloor(c.config.Ledger.Floor())
-	if wire.Fits(&wire.StepStopped{Route: 1}, c.config.Ledger.Protocol()) {
+	if c.config.Ledger.Protocol() >= wire.CellsProtocol {
 		c.dispatcher.NameRoutes()
 	}
 }

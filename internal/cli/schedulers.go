@@ -30,8 +30,9 @@ func newAddSchedulerCommand(dir *string) *cobra.Command {
 		Long: `List a new scheduler, write D/config/NAME.json, and wait until a node that is started with
 that file has caught up and votes. Then bring the other files in D up to date.
 
-Every scheduler evaluates a share of the builds. One with --no-vote does only that, so it adds
-capacity without slowing a commit, and its loss does not count against the majority.
+Every scheduler evaluates a share of the builds, and hosts some of a large farm's cells. One with
+--no-vote does only that, so it adds capacity without slowing a commit, and its loss does not
+count against the majority.
 
 In a directory of 'quarry up' the address and the zone may be left out.
 After an interruption, repeat the command.`,
@@ -57,7 +58,7 @@ After an interruption, repeat the command.`,
 	// Adds room for evaluating without a node that commits wait for: three such beside three voters gave 1.1 to 1.3
 	// times the builds a second. Off, since such a scheduler adds no safety and cannot replace a voter. Turn it on
 	// when builds often wait for a scheduler's processors or memory. See journal/evaluation-shares.md.
-	command.Flags().BoolVar(&noVote, "no-vote", false, "only evaluate builds: never vote or lead")
+	command.Flags().BoolVar(&noVote, "no-vote", false, "only evaluate builds and host cells: never vote or lead")
 	addZoneFlag(command, &zone)
 	c.addFlag(command)
 	return command

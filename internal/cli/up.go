@@ -47,6 +47,7 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 		usage     string
 	}{
 		{"schedulers", &options.Schedulers, localcluster.DefaultSchedulers, false, "how many schedulers"},
+		{"non-voters", &options.NonVoters, 0, true, "how many more schedulers, without a vote"},
 		{"caches", &options.Caches, localcluster.DefaultCaches, false, "how many cache nodes"},
 		{"builders", &options.Builders, localcluster.DefaultBuilders, true, "how many builders"},
 		{"gateways", &options.Gateways, 0, true, "how many gateways, which serve Bazel"},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -45,6 +46,7 @@ type offeredAudit struct {
 	step.Audit
 	expires content.Period
 	bytes   int64
+	foreign bool // another cell has passed it on
 }
 
 func (a offeredAudit) entry() step.ID { return cmp.Or(a.Against, a.ID) }
@@ -56,11 +58,15 @@ type runningAudit struct {
 
 // Audit offers reruns for spare slots, until a period begins. An entry that was taken lately is not taken again.
 func (au *auditor) Audit(offered []step.Audit, expires content.Period) {
+	au.takeAudits(offered, expires, false)
+}
+
+func (au *auditor) takeAudits(offered []step.Audit, expires content.Period, foreign bool) {
 	if au.audited == nil || len(au.audited) > maxAudited {
 		au.audited = map[step.ID]bool{}
 	}
 	for _, each := range offered {
-		audit := offeredAudit{each, expires, each.Weight()}
+		audit := offeredAudit{each, expires, each.Weight(), foreign}
 		platform, _ := audit.Command.Placement()
 		p, entry := au.Fleet.Pool(platform, audit.Image), audit.entry()
 		bytes := audit.bytes
@@ -122,6 +128,9 @@ func (au *auditor) startAudits(p *pool) {
 		audit := a.waiting[0]
 		t := &task{taskKey: taskKey{id: audit.ID, rerun: true, against: audit.Against, audit: true}, spec: audit.Task, pool: p}
 		t.need = needOf(audit.Command)
+		if au.passOn(t, audit) {
+			continue
+		}
 		au.slots.describe(t)
 		b := t.auditedOn(audit.Builder)
 		if b == nil {
@@ -134,10 +143,25 @@ func (au *auditor) startAudits(p *pool) {
 	}
 }
 
+// passOn gives an audit to another cell, if only the entry's maker could run it here, or nobody.
+func (au *auditor) passOn(t *task, audit offeredAudit) bool {
+	at := slices.IndexFunc(au.peers, func(p *peer) bool { return p.greeted && t.holdersIn(p) > 0 })
+	if audit.foreign || at < 0 || t.hasOtherThan(audit.Builder) {
+		return false
+	}
+	outbox := au.peers[at].message()
+	outbox.Audits = append(outbox.Audits, message.Audits{Offered: []step.Audit{audit.Audit}, Expires: audit.expires})
+	return true
+}
+
+func (t *task) hasOtherThan(maker string) bool {
+	return slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return b.Name != maker && b.Size().Holds(t.size()) })
+}
+
 // auditedOn returns a builder with room for t. A broken builder would agree with
 // itself, so the one that made the entry serves only if no other is large enough.
 func (t *task) auditedOn(maker string) *builder {
-	alone := !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return b.Name != maker && b.Size().Holds(t.size()) })
+	alone := !t.hasOtherThan(maker)
 	for _, b := range t.pool.Free {
 		if t.startsOn(b) && (alone || b.Name != maker) {
 			return b

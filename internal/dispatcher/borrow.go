@@ -26,7 +26,7 @@ type asLender struct {
 	unconfirmed map[leaseName]*attempt // from earlier streams
 }
 
-// A borrowing is a step's search for a lender: while it is asking, or for its backup.
+// A borrowing is a step's search for a lender: while it is asking, while it also waits here, or for its backup.
 type borrowing struct {
 	terms  message.LoanTerms
 	since  time.Duration
@@ -125,6 +125,13 @@ func (t *task) forgetRequest() {
 		w.quota.open--
 	}
 	w.lender, w.queued, w.quota = nil, false, nil
+}
+
+// noteTaken says that the lender has not declined the request.
+func (w *borrowing) noteTaken() {
+	if w.queued = true; w.quota != nil {
+		w.quota.taken = true
+	}
 }
 
 // takeBack ends a search, and puts its step in line anew. It may then be asking again.
@@ -240,25 +247,36 @@ func (d *Dispatcher) reviewRequests() {
 		seen[t] = true
 		return repeated || t.borrowing == nil
 	})
-	spare := map[*pool]int{}
-	for _, p := range d.Fleet.Staffed {
-		spare[p] = spareIn(p)
-	}
 	for _, t := range slices.Clone(d.borrowings.all) {
 		switch w := t.borrowing; {
 		case w == nil || t.needed == 0:
-		case w.lender == nil && w.terms == message.InLine && t.state == asking && d.settle(t):
+		case t.state != asking:
+			if w.queued && (w.build.dropped || t.keenest().priority != w.build.priority || d.isStuckAtLender(t)) {
+				t.endBorrowing()
+			}
+		case w.lender == nil && w.terms == message.InLine && d.settle(t):
 			d.takeBack(t)
 		case w.lender == nil:
 			d.borrowings.unsent = append(d.borrowings.unsent, t)
 		case !w.queued:
 		case w.build.dropped || t.keenest().priority != w.build.priority:
 			d.askAgain(t)
-		case d.isBetterOffHere(t, spare[t.pool]):
-			spare[t.pool] -= t.need.Slots
-			d.takeBack(t)
-		case w.terms != message.ForRetry:
-			if lender := d.lenderWithRoom(t, w.build.priority); lender != nil && lender != w.lender {
+		case w.terms == message.ForRetry:
+			if d.mayRetryHere(t) {
+				d.takeBack(t)
+			}
+		case w.terms == message.ForStarved && t.pool.Holds(t.need):
+			if hasSpare(t.pool) || d.now-w.since >= starvedAtLender {
+				d.takeBack(t)
+			}
+		case d.settle(t):
+			d.standHereToo(t)
+		default:
+			lender := d.lenderWithRoom(t, w.build.priority)
+			if lender == nil && d.isStuckAtLender(t) {
+				lender = d.quickerLender(t, 0)
+			}
+			if lender != nil && lender != w.lender {
 				d.askAgain(t)
 				d.request(t, lender, t.keenest())
 			}
@@ -266,37 +284,32 @@ func (d *Dispatcher) reviewRequests() {
 	}
 }
 
+// isStuckAtLender reports whether t stands in a line that does not move, while another does.
+func (tm *term) isStuckAtLender(t *task) bool {
+	return t.borrowing.lender.turnoverFor(t) == 0 && tm.quickerLender(t, 0) != nil
+}
+
+// standHereToo puts a step back in this cell's line, and leaves it in the lender's.
+func (bd *board) standHereToo(t *task) {
+	w := t.borrowing
+	t.borrowing = nil
+	bd.enqueue(t)
+	t.borrowing = w
+}
+
 // askAgain withdraws a step's request, and has it make another.
 func (d *Dispatcher) askAgain(t *task) {
 	terms, since := t.borrowing.terms, t.borrowing.since
-	if t.endBorrowing(); terms == message.ForShare {
-		terms = message.InLine
-	}
+	t.endBorrowing()
 	d.borrowings.begin(t, terms, since)
 	d.borrowings.unsent = append(d.borrowings.unsent, t)
 }
 
-// isBetterOffHere takes a step that waits in a lender's line, and the slots that are spare in its own pool.
-func (d *Dispatcher) isBetterOffHere(t *task, spare int) bool {
-	w := t.borrowing
-	switch {
-	case !t.pool.Holds(t.need):
-		return false
-	case w.terms == message.ForStarved:
-		return spare > 0 || d.now-w.since >= starvedAtLender
-	case w.terms != message.ForRetry:
-		// Its build must not lose its place in this line for one that may move more slowly.
-		_, inLine := w.build.shareIn(t.pool).Front()
-		return spare > 0 && slices.ContainsFunc(t.pool.Free, t.startsOn) || !inLine && d.now-w.since >= lastInLineFor
-	case t.hasUntried():
-		return true
-	}
-	// A builder that has lost a step may have recovered.
-	return len(t.failedOn) == 0 && spare > 0 && d.now >= max(t.shyUntil, w.since+shortestShyness)
+// mayRetryHere takes a step that waits for an untried builder of another cell. One that has lost it may have recovered.
+func (tm *term) mayRetryHere(t *task) bool {
+	return t.hasUntried() || len(t.failedOn) == 0 && t.pool.Holds(t.need) && hasSpare(t.pool) &&
+		tm.now >= max(t.shyUntil, t.borrowing.since+shortestShyness)
 }
-
-// lastInLineFor is how long a build's last step in line waits at a lender, if its own cell could run it.
-const lastInLineFor = time.Second
 
 func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
 	if loans.Offers != nil {
@@ -304,7 +317,9 @@ func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
 	}
 	for _, name := range loans.Queued {
 		if t := p.requests[toLeaseName(name)]; t != nil {
-			t.borrowing.queued = true
+			if t.borrowing.noteTaken(); t.state == asking && t.borrowing.terms == message.InLine && d.settle(t) {
+				d.standHereToo(t) // the offer was out of date
+			}
 		}
 	}
 	for _, name := range loans.Declined {
@@ -348,7 +363,7 @@ func (d *Dispatcher) declined(t *task) {
 		w.quota.decline(d.now)
 	}
 	w.declined = append(w.declined, w.lender)
-	if t.forgetRequest(); w.terms == message.ForRetry || w.terms == message.InLine && !d.settle(t) {
+	if t.forgetRequest(); w.terms == message.ForRetry || t.state == asking && !d.settle(t) {
 		d.borrowings.unsent = append(d.borrowings.unsent, t)
 	} else {
 		d.takeBack(t)
@@ -368,9 +383,7 @@ func (d *Dispatcher) takeGrant(p *peer, grant message.Grant) {
 		d.takeBack(t)
 		return
 	}
-	if w.quota != nil {
-		w.quota.granted++
-	}
+	w.noteTaken()
 	t.forgetRequest()
 	if t.borrowing = nil; isBackup {
 		d.noteBackup(t.attempts[0])

@@ -99,6 +99,9 @@ func (d *Dispatcher) hearHome(p *peer, loans *message.Loans) {
 			d.takeClaim(l, claim)
 		}
 	}
+	for _, audits := range loans.Audits {
+		d.takeAudits(audits.Offered, audits.Expires, true)
+	}
 	for _, name := range loans.Refuted {
 		if b := d.Fleet.Named(name); b != nil {
 			d.Fleet.Refute(b)
@@ -355,7 +358,7 @@ func (d *Dispatcher) passOn(b *builder, whole *wire.BuilderMessage, hello bool) 
 func (d *Dispatcher) learnFromLoan(room *attempt, report *wire.Report) {
 	b := room.builder
 	if d.vacate(room); b.Pool != nil {
-		b.Pool.Work.line.noteEnded(d.now)
+		d.noteEnded(b.Pool)
 	}
 	switch t, success := room.task, report.GetSuccess(); {
 	case success != nil:
@@ -395,7 +398,7 @@ func (d *Dispatcher) restateLoans(b *builder, hello *wire.BuilderMessage) {
 func (d *Dispatcher) adoptLoan(b *builder, lease *wire.Lease) {
 	name := toLeaseName(lease.GetName())
 	home := d.peer(d.config.Routes.CellOf(routeOf(lease), wire.ToDigest(lease.GetId())))
-	if home != nil && home.loans[name] == nil {
+	if home != nil && home.loans[name] == nil && !lease.GetAudit() { // an audit is of whichever cell runs it
 		l := &loan{home: home, name: name, leased: true}
 		home.loans[name] = l
 		memory := min(max(lease.GetMemory(), 0), step.MaxMemory)

@@ -33,11 +33,13 @@ type region struct {
 	trace   map[step.ID]*step.Entry
 	images  []*wire.PlatformImage
 
-	stops    bool // are expected, so a builder may hear of a lease just before it hears whose slot that takes
-	runTime  time.Duration
-	fails    func(name string, run int) bool // or nil
-	starts   map[string]int
-	startsOn []string // "step on builder", in order
+	stops     bool // are expected, so a builder may hear of a lease just before it hears whose slot that takes
+	runTime   time.Duration
+	fails     func(name string, run int) bool // or nil
+	takes     func(name string) time.Duration // in place of runTime, or nil
+	smallDisk *hand                           // on which no step fits, or nil
+	starts    map[string]int
+	startsOn  []string // "step on builder", in order
 }
 
 // A regionCell has its own part of the ledger, and plays the owner of the builds that it is the home of.
@@ -237,6 +239,10 @@ func (r *region) work(h *hand) {
 			if r.fails != nil && r.fails(stepName, r.starts[stepName]) {
 				report = failure(nil)
 			}
+			if h == r.smallDisk {
+				report = failure(nil)
+				report.SmallDisk = 1 << 20
+			}
 			h.table.Finish(name, report)
 			delete(h.running, name)
 		}
@@ -262,7 +268,11 @@ func (r *region) obey(h *hand, orders *wire.LeaderMessage) {
 		name := string(lease.GetStepName())
 		r.starts[name]++
 		r.startsOn = append(r.startsOn, name+" on "+h.name)
-		h.running[leases.NameOf(lease.GetName())] = &handRun{lease, r.now + r.runTime}
+		takes := r.runTime
+		if r.takes != nil {
+			takes = r.takes(name)
+		}
+		h.running[leases.NameOf(lease.GetName())] = &handRun{lease, r.now + takes}
 	}
 	for _, name := range effects.Stop {
 		h.table.Finish(name, leases.Fault(wire.Fault_CAUSE_ABORTED, ""))

@@ -154,7 +154,7 @@ func (d *Dispatcher) tickPeers(everySecond bool) {
 	d.declineParked()
 	d.reviewRequests()
 	if d.knowsTheFarm() {
-		d.borrowShares()
+		d.standInOtherLines()
 	}
 }
 

@@ -43,6 +43,7 @@ type poolWork struct {
 	overruns         [2]overrun             // the largest of its members', but for stragglers
 	reserving        []*builder
 	offered          bool       // it had spare slots, when other cells were last told
+	turnover         float64    // see message.Offer
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go
 	guesses          guesses

@@ -23,7 +23,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 	d.vacate(a)
 	if b.Pool != nil {
-		b.Pool.Work.line.noteEnded(d.now)
+		d.noteEnded(b.Pool)
 	}
 	if a.task != nil {
 		a.task.endRun(b, cmp.Or(report.GetSuccess().GetTiming(), report.GetTiming()))

@@ -2,17 +2,14 @@ package dispatcher
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Hashes divide steps evenly only when there are many, with many commands. So a cell that has builders borrows too:
-//   - No slot stays idle in one cell while steps wait in another. Cells offer their spare slots to each other.
-//   - A user whose steps all fall into some cells still gets a fair share of the others, by waiting in their lines.
-//
-// A borrowed slot counts for its user in the lender's line, and not in the home cell's.
+// Hashes divide steps evenly only when there are many, with many commands. So cells offer their spare slots to each
+// other, and none stays idle in one cell while steps wait in another. A borrowed slot counts for its user in the
+// lender's line, and not in the home cell's.
 
 // spareIn returns the free slots of sound builders, unless a step waits for them.
 func spareIn(p *pool) (slots int) {
@@ -33,7 +30,7 @@ func hasSpare(p *pool) bool {
 }
 
 func offerOf(p *pool) message.Offer {
-	offer := message.Offer{Platform: p.Platform.Name, Image: p.Image, Spare: spareIn(p)}
+	offer := message.Offer{Platform: p.Platform.Name, Image: p.Image, Spare: spareIn(p), Turnover: int(p.Work.turnover)}
 	if offer.Spare > 0 {
 		room := p.Free[0].Room().Minus(p.Free[0].Work.reservation.size)
 		offer.Slots, offer.Memory = room.Slots, room.Memory
@@ -54,7 +51,7 @@ func (d *Dispatcher) currentOffers() *message.Offers {
 	if d.offersDue || d.offers == nil {
 		next := &message.Offers{}
 		for _, p := range d.Fleet.Staffed {
-			if offer := offerOf(p); offer.Spare+offer.Stoppable > 0 {
+			if offer := offerOf(p); offer.Spare+offer.Stoppable+offer.Turnover > 0 {
 				next.Pools = append(next.Pools, offer)
 			}
 		}
@@ -120,7 +117,7 @@ func (d *Dispatcher) borrowSpare(p *pool) {
 		// Its place here is worth more than one in another line, so it goes only for room that is free.
 		if lender := d.lenderForSpare(r.task, wire.Batch); lender != nil {
 			release(p, b)
-			d.borrowAt(r.task, r.share, lender, message.InLine)
+			d.borrowAt(r.task, r.share, lender)
 		}
 	}
 	var served, passedOver []*share
@@ -138,7 +135,7 @@ func (d *Dispatcher) borrowSpare(p *pool) {
 		s.Serve()
 		s.Hold(1) // only so that users take turns
 		d.keepPace(t, s, u)
-		d.borrowAt(t, s, lender, message.InLine)
+		d.borrowAt(t, s, lender)
 		served = append(served, s)
 	}
 	for _, s := range served {
@@ -157,8 +154,8 @@ func (tm *term) lenderForSpare(t *task, priority wire.Priority) *peer {
 	return tm.lenderWithRoom(t, priority)
 }
 
-func (d *Dispatcher) borrowAt(t *task, s *share, lender *peer, terms message.LoanTerms) {
-	d.ask(t, terms)
+func (d *Dispatcher) borrowAt(t *task, s *share, lender *peer) {
+	d.ask(t, message.InLine)
 	d.request(t, lender, s.Build.build)
 }
 
@@ -168,88 +165,4 @@ func (bd *board) borrowBackup(t *task) {
 		bd.borrowings.begin(t, message.ForBackup, bd.now)
 		bd.request(t, lender, t.keenest())
 	}
-}
-
-const (
-	// shareAfter is how long a user's next step has waited before some of the user's steps try other cells' lines.
-	shareAfter = 500 * time.Millisecond
-	// declinedFor is how long they keep away from a cell in which the user has steps anyway.
-	declinedFor = 2 * time.Second
-	// triesPerTick bounds the first requests of a pool, which are nearly all declined.
-	triesPerTick = 8
-)
-
-// A quota is how many steps one user keeps in the line of one other cell. It doubles while they all start within
-// a tick.
-type quota struct {
-	most, open, granted int
-	pausedUntil         time.Duration
-	used                time.Duration
-}
-
-type quotaKey struct {
-	user   *userInPool
-	lender *peer
-}
-
-func (q *quota) decline(now time.Duration) { q.most, q.pausedUntil = 0, now+declinedFor }
-
-// borrowShares comes at each tick.
-func (d *Dispatcher) borrowShares() {
-	for key, q := range d.quotas {
-		if q.open == 0 && d.now > max(q.used, q.pausedUntil)+declinedFor {
-			delete(d.quotas, key)
-		}
-	}
-	for _, p := range d.Fleet.Staffed {
-		if p.Work.queued < 2 || len(p.Elsewhere) == 0 || hasSpare(p) {
-			continue
-		}
-		tries := triesPerTick
-		for _, user := range slices.Collect(p.Work.queue.Waiting()) {
-			for _, lender := range d.peers {
-				q := d.quotas[quotaKey{user, lender}]
-				if isNew := q == nil || q.most == 0; lender.greeted && (!isNew || tries > 0) && d.fillQuota(user, lender) {
-					tries -= count(isNew)
-				}
-			}
-		}
-	}
-}
-
-// fillQuota reports whether it has asked for anything.
-func (d *Dispatcher) fillQuota(user *userInPool, lender *peer) (asked bool) {
-	key := quotaKey{user, lender}
-	q := d.quotas[key]
-	if q == nil {
-		q = &quota{}
-	} else if d.now < q.pausedUntil {
-		return false
-	}
-	if q.granted >= q.most {
-		q.most *= 2
-	}
-	for q.granted = 0; q.open < max(q.most, 1); q.open++ {
-		s, t := spareStepOf(user)
-		if t == nil || t.lent || t.awaited != nil || !t.isUntroubled() || d.now-t.enqueued < shareAfter ||
-			t.holdersIn(lender) == 0 {
-			break
-		}
-		d.borrowAt(t, s, lender, message.ForShare)
-		t.borrowing.quota, asked = q, true
-	}
-	if asked {
-		q.most, q.used, d.quotas[key] = max(q.most, 1), d.now, q
-	}
-	return asked
-}
-
-// spareStepOf returns a user's next step, unless it is its build's last in line.
-func spareStepOf(user *userInPool) (*share, *task) {
-	for _, s := range slices.Clone(user.Builds()) {
-		if t, found := s.Front(); found && s.Len() > 1 && !t.lent {
-			return s, t
-		}
-	}
-	return nil, nil
 }

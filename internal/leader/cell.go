@@ -74,6 +74,7 @@ func (l *Leader) Appoint(start Starter) {
 func (l *Leader) beginCells(table *wire.CellTable) {
 	cs := &l.cells
 	cs.routes, cs.all = route.FromWire(table), nil
+	cs.revision++ // even if no epoch can begin yet, or owners would take the farm for one cell
 	l.Owner.Reroute(cs.routes)
 	for range cs.routes.Cells() {
 		cs.all = append(cs.all, &cell{})

@@ -155,7 +155,7 @@ func (l *Leader) SetCells(cells int) (waitingFor string) {
 
 func (l *Leader) considerDividing(elapsed time.Duration) {
 	d, present := &l.division, l.cells.routes.Wire()
-	if d.underWay || !wire.Fits(dividing(&wire.FarmDivided{}), l.config.Ledger.Protocol()) {
+	if d.underWay || l.config.Ledger.Protocol() < wire.CellsProtocol {
 		return
 	}
 	next := d.farm.Plan(present, d.fixed, d.hot)
@@ -171,10 +171,6 @@ func (l *Leader) considerDividing(elapsed time.Duration) {
 	}
 }
 
-func dividing(fact *wire.FarmDivided) *wire.Fact {
-	return &wire.Fact{Kind: &wire.Fact_FarmDivided{FarmDivided: fact}}
-}
-
 func (l *Leader) divide(table *wire.CellTable) {
 	d := &l.division
 	slog.Info("dividing the farm", "cells", table.GetCells(), "spread commands", len(table.GetSpread()))
@@ -184,7 +180,8 @@ func (l *Leader) divide(table *wire.CellTable) {
 	if d.underWay, d.ordered, d.dueFor = true, false, 0; d.hot != nil {
 		d.hot, d.spreadAfter = nil, l.now+spreadRest
 	}
-	l.host.Propose(dividing(&wire.FarmDivided{Table: table, Moves: d.farm.Moves(table)}))
+	divided := &wire.FarmDivided{Table: table, Moves: d.farm.Moves(table)}
+	l.host.Propose(&wire.Fact{Kind: &wire.Fact_FarmDivided{FarmDivided: divided}})
 }
 
 func (l *Leader) divided(fact *wire.FarmDivided) {

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -17,7 +16,7 @@ func (c *Cluster) setCells(ctx context.Context, cells int) error {
 	}
 	defer farm.Close()
 	status, err := farm.Status(ctx)
-	if err != nil || status.GetProtocol() < version.Protocol {
+	if err != nil || status.GetProtocol() < wire.CellsProtocol {
 		return err
 	}
 	request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_CELLS, Cells: uint32(cells)}

@@ -114,15 +114,20 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 			fail(p.exitError())
 		}
 	}
-	for _, config := range configs {
+	start := func(config *cluster.NodeConfig) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		p, err := startProcess(c.describe(program, config), environment(config.Role, shape), onExit)
-		if err != nil {
+		if err == nil {
+			c.processes = append(c.processes, p)
+		}
+		return err
+	}
+	for _, config := range configs {
+		if err := start(config); err != nil {
 			return err
 		}
-		c.processes = append(c.processes, p)
 	}
 	listed := c.Nodes()
 	if err := c.layout.writeNodes(listed, options.Monitored); err != nil {
@@ -133,6 +138,11 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 	}
 	if shape.Zones > 0 {
 		if err := c.settleZones(ctx, options.Zones); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	if options.NonVoters > 0 {
+		if err := c.addNonVoters(ctx, options, shape, start); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
@@ -147,7 +157,7 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 		}
 	}
 	c.serving.Store(true)
-	if nodes := c.Nodes(); len(nodes) < len(listed) || shape.Zones > 0 {
+	if nodes := c.Nodes(); len(nodes) < len(listed) || shape.Zones > 0 || options.NonVoters > 0 {
 		if err := c.layout.writeNodes(nodes, options.Monitored); err != nil {
 			return err
 		}

@@ -197,9 +197,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			}
 			config.Dir, config.Monitor = l.data(node.Name), monitors[i]
 			if node.Role == trust.RoleScheduler {
-				config.MaxBuilds, config.Retention = shape.MaxBuilds, shape.Retention
-				config.Cells = shape.Cells
-				config.AuditShare, config.RepairAfter = shape.AuditShare, shape.RepairAfter
+				shape.configureScheduler(config)
 			}
 			if node.Role == trust.RoleCache {
 				config.Bucket = shape.Bucket
@@ -218,6 +216,12 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 		})
 	}
 	return configs, group.Wait()
+}
+
+func (s *shape) configureScheduler(config *cluster.NodeConfig) {
+	config.MaxBuilds, config.Retention = s.MaxBuilds, s.Retention
+	config.Cells = s.Cells
+	config.AuditShare, config.RepairAfter = s.AuditShare, s.RepairAfter
 }
 
 // Operator returns the admin who is named after the user of this process.

@@ -20,13 +20,14 @@ const (
 	DefaultBuilders   = 4
 
 	MaxSchedulers = 9
+	MaxNonVoters  = 32
 	MaxCaches     = 64
 	MaxBuilders   = 4096
 	MaxGateways   = 64
 	MaxZones      = 64
 )
 
-// None, as Options.Builders, Gateways or MaxBuilds, asks for no such nodes or no limit.
+// None, as Options.Builders, Gateways, NonVoters or MaxBuilds, asks for no such nodes or no limit.
 const None = -1
 
 // Options describe a cluster. A number that is 0 keeps the value with which the
@@ -36,6 +37,8 @@ type Options struct {
 	// Schedulers and Caches must match the members of a cluster that exists.
 	Schedulers, Caches int
 	Builders, Gateways int
+	// NonVoters are more schedulers, without a vote. A cluster that exists can only gain some here.
+	NonVoters int
 	// Zones is into how many zones each role's nodes are dealt, also those of a cluster that exists.
 	Zones int
 	// Slots is for each builder. By default they share the cores, with at least 2 each.
@@ -112,6 +115,7 @@ func (o Options) validate() error {
 		value, low, top int
 	}{
 		{"schedulers", o.Schedulers, 0, MaxSchedulers},
+		{"non-voters", o.NonVoters, None, MaxNonVoters},
 		{"caches", o.Caches, 0, MaxCaches},
 		{"builders", o.Builders, None, MaxBuilders},
 		{"gateways", o.Gateways, None, MaxGateways},
@@ -139,7 +143,15 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 	case err != nil:
 		return nil, false, UsageError{err}
 	case definition != nil:
-		s.Schedulers, s.Caches = len(definition.Schedulers), len(definition.Caches)
+		extra := nonVoters(definition.Members)
+		if options.NonVoters != 0 && max(options.NonVoters, 0) < extra {
+			return nil, false, usageErrorf("%s holds a cluster with %d schedulers that do not vote: "+
+				"see 'quarry cluster remove-scheduler'", options.Dir, extra)
+		}
+		// Release 0.9 counted those among the schedulers.
+		if s.Schedulers, s.Caches = len(definition.Schedulers), len(definition.Caches); options.Schedulers != s.Schedulers {
+			s.Schedulers -= extra
+		}
 	}
 	if cmp.Or(options.Schedulers, s.Schedulers) != s.Schedulers || cmp.Or(options.Caches, s.Caches) != s.Caches {
 		return nil, false, usageErrorf("%s holds a cluster of %d schedulers and %d caches, and these numbers cannot change here: "+

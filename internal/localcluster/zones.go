@@ -65,10 +65,14 @@ func (c *Cluster) settleZones(ctx context.Context, zones int) error {
 			p.Zone = member.Zone
 		}
 	}
+	return c.updateFiles(members)
+}
+
+func (c *Cluster) updateFiles(members cluster.Members) error {
 	paths, err := cluster.Files(string(c.layout))
 	for _, path := range paths {
 		if _, err := cluster.UpdateFile(path, c.client.Credential.Authority, members); err != nil {
-			c.log.Warn("a file does not have the zones", "error", err)
+			c.log.Warn("a file does not have the latest list of members", "error", err)
 		}
 	}
 	return err

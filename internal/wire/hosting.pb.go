@@ -876,6 +876,7 @@ type CellLoans struct {
 	Stopped       []*LoanOnBuilder       `protobuf:"bytes,14,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	Lost          []*LoanOnBuilder       `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	Greeted       bool                   `protobuf:"varint,16,opt,name=greeted,proto3" json:"greeted,omitempty"`
+	Audits        []*OfferedAudits       `protobuf:"bytes,17,rep,name=audits,proto3" json:"audits,omitempty"`
 	Holdings      *CellHoldings          `protobuf:"bytes,30,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1021,6 +1022,13 @@ func (x *CellLoans) GetGreeted() bool {
 		return x.Greeted
 	}
 	return false
+}
+
+func (x *CellLoans) GetAudits() []*OfferedAudits {
+	if x != nil {
+		return x.Audits
+	}
+	return nil
 }
 
 func (x *CellLoans) GetHoldings() *CellHoldings {
@@ -1530,6 +1538,7 @@ type PoolOffer struct {
 	Stoppable     int64                  `protobuf:"varint,4,opt,name=stoppable,proto3" json:"stoppable,omitempty"`
 	Slots         int64                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	Memory        int64                  `protobuf:"varint,6,opt,name=memory,proto3" json:"memory,omitempty"`
+	Turnover      int64                  `protobuf:"varint,7,opt,name=turnover,proto3" json:"turnover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1611,13 @@ func (x *PoolOffer) GetSlots() int64 {
 func (x *PoolOffer) GetMemory() int64 {
 	if x != nil {
 		return x.Memory
+	}
+	return 0
+}
+
+func (x *PoolOffer) GetTurnover() int64 {
+	if x != nil {
+		return x.Turnover
 	}
 	return 0
 }
@@ -1978,7 +1994,8 @@ var File_hosting_proto protoreflect.FileDescriptor
 
 const file_hosting_proto_rawDesc = "" +
 	"\n" +
-	"\rhosting.proto\x12\tquarry.v1\x1a\fchange.proto\x1a\fcommon.proto\x1a\x10evaluation.proto\x1a\n" +
+	"\rhosting.proto\x12\tquarry.v1\x1a\n" +
+	"cell.proto\x1a\fchange.proto\x1a\fcommon.proto\x1a\x10evaluation.proto\x1a\n" +
 	"fact.proto\x1a\x0eoverview.proto\x1a\fpieces.proto\x1a\x0fscheduler.proto\x1a\n" +
 	"work.proto\"\x90\x01\n" +
 	"\x0fCellAppointment\x12'\n" +
@@ -2052,7 +2069,7 @@ const file_hosting_proto_rawDesc = "" +
 	"\x06Demand\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x1c\n" +
-	"\tmebibytes\x18\x03 \x01(\x03R\tmebibytes\"\xa3\x06\n" +
+	"\tmebibytes\x18\x03 \x01(\x03R\tmebibytes\"\xd5\x06\n" +
 	"\tCellLoans\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\bR\brollCall\x12-\n" +
 	"\x06census\x18\x02 \x01(\v2\x15.quarry.v1.CellCensusR\x06census\x122\n" +
@@ -2071,7 +2088,8 @@ const file_hosting_proto_rawDesc = "" +
 	"\aoverdue\x18\r \x03(\v2\x18.quarry.v1.LoanOnBuilderR\aoverdue\x122\n" +
 	"\astopped\x18\x0e \x03(\v2\x18.quarry.v1.LoanOnBuilderR\astopped\x12,\n" +
 	"\x04lost\x18\x0f \x03(\v2\x18.quarry.v1.LoanOnBuilderR\x04lost\x12\x18\n" +
-	"\agreeted\x18\x10 \x01(\bR\agreeted\x123\n" +
+	"\agreeted\x18\x10 \x01(\bR\agreeted\x120\n" +
+	"\x06audits\x18\x11 \x03(\v2\x18.quarry.v1.OfferedAuditsR\x06audits\x123\n" +
 	"\bholdings\x18\x1e \x01(\v2\x17.quarry.v1.CellHoldingsR\bholdings\"=\n" +
 	"\fCellHoldings\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.quarry.v1.PoolHoldingsR\x05pools\"\xa0\x01\n" +
@@ -2114,14 +2132,15 @@ const file_hosting_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\fR\x04file\"8\n" +
 	"\n" +
 	"CellOffers\x12*\n" +
-	"\x05pools\x18\x01 \x03(\v2\x14.quarry.v1.PoolOfferR\x05pools\"\x9f\x01\n" +
+	"\x05pools\x18\x01 \x03(\v2\x14.quarry.v1.PoolOfferR\x05pools\"\xbb\x01\n" +
 	"\tPoolOffer\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
 	"\x05spare\x18\x03 \x01(\x03R\x05spare\x12\x1c\n" +
 	"\tstoppable\x18\x04 \x01(\x03R\tstoppable\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\x03R\x05slots\x12\x16\n" +
-	"\x06memory\x18\x06 \x01(\x03R\x06memory\"\x94\x03\n" +
+	"\x06memory\x18\x06 \x01(\x03R\x06memory\x12\x1a\n" +
+	"\bturnover\x18\a \x01(\x03R\bturnover\"\x94\x03\n" +
 	"\vLoanRequest\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12#\n" +
 	"\x04task\x18\x02 \x01(\v2\x0f.quarry.v1.TaskR\x04task\x12\x1c\n" +
@@ -2206,11 +2225,12 @@ var file_hosting_proto_goTypes = []any{
 	(*NodeStatus)(nil),      // 30: quarry.v1.NodeStatus
 	(*ClusterSnapshot)(nil), // 31: quarry.v1.ClusterSnapshot
 	(*LeaseName)(nil),       // 32: quarry.v1.LeaseName
-	(*Task)(nil),            // 33: quarry.v1.Task
-	(*BuilderState)(nil),    // 34: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 35: quarry.v1.LeaderMessage
-	(*BuilderMessage)(nil),  // 36: quarry.v1.BuilderMessage
-	(*Piece)(nil),           // 37: quarry.v1.Piece
+	(*OfferedAudits)(nil),   // 33: quarry.v1.OfferedAudits
+	(*Task)(nil),            // 34: quarry.v1.Task
+	(*BuilderState)(nil),    // 35: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),   // 36: quarry.v1.LeaderMessage
+	(*BuilderMessage)(nil),  // 37: quarry.v1.BuilderMessage
+	(*Piece)(nil),           // 38: quarry.v1.Piece
 }
 var file_hosting_proto_depIdxs = []int32{
 	24, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
@@ -2247,28 +2267,29 @@ var file_hosting_proto_depIdxs = []int32{
 	23, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
 	23, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
 	23, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
-	12, // 34: quarry.v1.CellLoans.holdings:type_name -> quarry.v1.CellHoldings
-	13, // 35: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
-	14, // 36: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
-	16, // 37: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
-	17, // 38: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
-	19, // 39: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
-	32, // 40: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
-	33, // 41: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
-	32, // 42: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
-	34, // 43: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
-	35, // 44: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
-	36, // 45: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
-	32, // 46: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
-	37, // 47: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
-	37, // 48: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
-	37, // 49: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
-	37, // 50: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
-	49, // [49:51] is the sub-list for method output_type
-	47, // [47:49] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	33, // 34: quarry.v1.CellLoans.audits:type_name -> quarry.v1.OfferedAudits
+	12, // 35: quarry.v1.CellLoans.holdings:type_name -> quarry.v1.CellHoldings
+	13, // 36: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
+	14, // 37: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
+	16, // 38: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
+	17, // 39: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
+	19, // 40: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
+	32, // 41: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
+	34, // 42: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
+	32, // 43: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
+	35, // 44: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
+	36, // 45: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
+	37, // 46: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
+	32, // 47: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
+	38, // 48: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
+	38, // 49: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
+	38, // 50: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
+	38, // 51: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
+	50, // [50:52] is the sub-list for method output_type
+	48, // [48:50] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_hosting_proto_init() }
@@ -2276,6 +2297,7 @@ func file_hosting_proto_init() {
 	if File_hosting_proto != nil {
 		return
 	}
+	file_cell_proto_init()
 	file_change_proto_init()
 	file_common_proto_init()
 	file_evaluation_proto_init()

@@ -61,6 +61,7 @@ type Status struct {
 
 // NodeStatus is one node in a Status.
 type NodeStatus struct {
+	Cell              int
 	Name, Role, State string
 	Zone, Problem     string
 	Up, Synced        bool

@@ -129,7 +129,7 @@ func (o *ownerLife) hasInTransit(build string) bool {
 		if s.toOwner = stillInTransit(s.toOwner, o.heardOf); s.cell != nil && len(s.cell.events) == 0 {
 			s.toCell = stillInTransit(s.toCell, s.cell.actedOn)
 		}
-		return s.cell == nil || s.cell.ended || !s.cell.Alive() || s.answers.Closed() ||
+		return s.cell == nil || s.cell.ended || s.cell.over || !s.cell.Alive() || s.answers.Closed() ||
 			slices.ContainsFunc(s.toCell, names) || slices.ContainsFunc(s.toOwner, names)
 	})
 }

@@ -50,6 +50,8 @@ type Offer struct {
 	Spare    int // slots for which no step waits
 	// Stoppable are the slots of batch steps that a higher priority could have.
 	Stoppable int
+	// Turnover says how fast its line moves. Each run that ends adds 16, which then fades within seconds.
+	Turnover int
 	// Of the builder with the most room:
 	Slots  int
 	Memory int64

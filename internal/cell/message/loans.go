@@ -27,6 +27,8 @@ type Loans struct {
 	// Claims say anew what a granted loan is for: after it was restated, and when another build has become its keenest.
 	Claims  []LoanRequest
 	Refuted []string // builders on which a step has failed that has then passed on another
+	// Audits are for the other cell to run as its own, since no builder here could check the entry's maker.
+	Audits []Audits
 
 	// From a lender:
 	Offers       *Offers           // nil if they are as before

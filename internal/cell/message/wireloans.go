@@ -1,6 +1,9 @@
 package message
 
-import "github.com/quarrylabs/quarry/internal/wire"
+import (
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
 
 // This file gives the messages between two cells their wire form.
 
@@ -10,6 +13,7 @@ func (l *Loans) Wire() *wire.CellLoans {
 		RollCall: l.RollCall, Requests: each(l.Requests, fromLoanRequest), Returned: l.Returned,
 		Claims: each(l.Claims, fromLoanRequest), Refuted: l.Refuted, Queued: l.Queued, Declined: l.Declined,
 		Overdue: each(l.Overdue, fromOnBuilder), Stopped: each(l.Stopped, fromOnBuilder), Greeted: l.Greeted,
+		Audits: each(l.Audits, fromAudits),
 		ToBuilders: each(l.ToBuilders, func(to ToBuilder) *wire.PassedMessage {
 			return &wire.PassedMessage{Builder: to.Builder, To: to.Message}
 		}),
@@ -41,6 +45,7 @@ func ToLoans(l *wire.CellLoans) *Loans {
 		RollCall: l.GetRollCall(), Requests: each(l.GetRequests(), toLoanRequest), Returned: l.GetReturned(),
 		Claims: each(l.GetClaims(), toLoanRequest), Refuted: l.GetRefuted(), Queued: l.GetQueued(), Declined: l.GetDeclined(),
 		Overdue: each(l.GetOverdue(), toOnBuilder), Stopped: each(l.GetStopped(), toOnBuilder), Greeted: l.GetGreeted(),
+		Audits: each(l.GetAudits(), toAudits),
 		ToBuilders: each(l.GetToBuilders(), func(to *wire.PassedMessage) ToBuilder {
 			return ToBuilder{Builder: to.GetBuilder(), Message: to.GetTo()}
 		}),
@@ -86,6 +91,14 @@ func toHoldings(p *wire.PoolHoldings) PoolHoldings {
 			return Holding{User: string(h.GetUser()), Slots: int(h.GetSlots())}
 		}),
 	}
+}
+
+func fromAudits(a Audits) *wire.OfferedAudits {
+	return &wire.OfferedAudits{Offered: wire.FromAudits(a.Offered), Expires: uint32(a.Expires)}
+}
+
+func toAudits(a *wire.OfferedAudits) Audits {
+	return Audits{Offered: wire.ToAudits(a.GetOffered()), Expires: content.Period(a.GetExpires())}
 }
 
 func fromOnBuilder(on OnBuilder) *wire.LoanOnBuilder {
@@ -144,14 +157,14 @@ func toChange(c *wire.SystemChange) SystemChange {
 
 func fromOffer(o Offer) *wire.PoolOffer {
 	return &wire.PoolOffer{
-		Platform: o.Platform, Image: o.Image[:],
+		Platform: o.Platform, Image: o.Image[:], Turnover: int64(o.Turnover),
 		Spare: int64(o.Spare), Stoppable: int64(o.Stoppable), Slots: int64(o.Slots), Memory: o.Memory,
 	}
 }
 
 func toOffer(o *wire.PoolOffer) Offer {
 	return Offer{
-		Platform: o.GetPlatform(), Image: wire.ToDigest(o.GetImage()),
+		Platform: o.GetPlatform(), Image: wire.ToDigest(o.GetImage()), Turnover: int(o.GetTurnover()),
 		Spare: int(o.GetSpare()), Stoppable: int(o.GetStoppable()), Slots: int(o.GetSlots()), Memory: o.GetMemory(),
 	}
 }

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -31,10 +30,7 @@ func (e *Encoder) Encode(r *Requests) *wire.CellRequests {
 			Guess: g.Guess, User: []byte(g.User), Wants: e.tasks.encode(g.Wants, message), Ended: g.Ended,
 		})
 	}
-	for _, a := range r.Audits {
-		audits := &wire.OfferedAudits{Offered: wire.FromAudits(a.Offered), Expires: uint32(a.Expires)}
-		message.Audits = append(message.Audits, audits)
-	}
+	message.Audits = each(r.Audits, fromAudits)
 	for _, q := range r.Questions {
 		message.Questions = append(message.Questions, FromQuestion(q))
 	}
@@ -77,9 +73,7 @@ func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 		}
 		r.Guesses = append(r.Guesses, GuessUpdate{Guess: g.GetGuess(), User: string(g.GetUser()), Wants: wants, Ended: g.GetEnded()})
 	}
-	for _, a := range message.GetAudits() {
-		r.Audits = append(r.Audits, Audits{Offered: wire.ToAudits(a.GetOffered()), Expires: content.Period(a.GetExpires())})
-	}
+	r.Audits = each(message.GetAudits(), toAudits)
 	for _, q := range message.GetQuestions() {
 		r.Questions = append(r.Questions, ToQuestion(q))
 	}

@@ -113,6 +113,16 @@ func (p *Pool[B, P]) HoldersIn(cell int, need Size) int {
 	return builders
 }
 
+// SlotsIn returns another cell's slots.
+func (p *Pool[B, P]) SlotsIn(cell int) (slots int) {
+	for i := range p.Elsewhere {
+		if g := &p.Elsewhere[i]; g.Cell == cell {
+			slots += g.Slots * g.Count
+		}
+	}
+	return slots
+}
+
 // FarmSlots is Slots for all cells.
 func (p *Pool[B, P]) FarmSlots() int {
 	slots := p.Slots

@@ -18,6 +18,8 @@ const (
 	upgradeStorms    = "TestStormsOfAnUpgrade"
 	overflowStorms   = "TestStormsOfOverflowingBuilds"
 	releaseStorms    = "TestStormsOfTestsAndReleases"
+	divisionStorms   = "TestStormsOfDivisions$"
+	severalCells     = "TestStormsOfSeveralCells"
 	roamingCells     = "TestStormsOfARoamingCell"
 	movingPartitions = "TestStormsOfMovingPartitions"
 )
@@ -458,5 +460,85 @@ var bugs = []bug{
 		"cells: a new epoch that stops steps before builds have stated their wants", "internal/cell/cell.go",
 		"c.builds.unheard > 0", "false",
 		"TestStepsOutlastAnEpochWhileTheirBuildsAreSilent",
+	},
+	{
+		"division: a lease that stays with its builder's cell", "internal/dispatcher/lend.go",
+		"if home != nil && home.loans[name] == nil &&", "if false && home != nil && home.loans[name] == nil &&",
+		divisionStorms,
+	},
+	{
+		"division: a cell that hands out steps before the others have greeted it", "internal/dispatcher/peers.go",
+		"return !p.heard }", "return false }",
+		divisionStorms,
+	},
+	{
+		"division: a greeting before the builders are back", "internal/dispatcher/lend.go",
+		"(len(p.restating) > 0 || d.Fleet.Expected() > 0)", "false",
+		divisionStorms,
+	},
+	{
+		"division: builders that the ledger leaves in their old cells", "internal/ledger/state/cells.go",
+		"if !moved {", "if true || !moved {",
+		divisionStorms,
+	},
+	{
+		"division: counts that name no route", "internal/dispatcher/counts.go",
+		"Route: uint64(c.route),", "",
+		"TestAStepKeepsItsAttemptsThroughDivisions",
+	},
+	{
+		"division: a builder that moves with its steps", "internal/dispatcher/fleet/moving.go",
+		"case f.employer.Leases(b) == 0:", "case true:",
+		"TestBuildersMoveToEvenOutTheCells",
+	},
+	{
+		"division: a spread command that stays in one cell", "internal/cell/route/route.go",
+		"	if t.Spreads(key) {", "	if false {",
+		"TestACommandThatFillsItsCellIsSpread",
+	},
+	{
+		"loans: room that is not counted", "internal/dispatcher/lend.go",
+		"	l.room.occupy(size.Slots)", "",
+		severalCells,
+	},
+	{
+		"loans: a loss of which the home cell never hears", "internal/dispatcher/lend.go",
+		"l.home.message().Lost = append(l.home.message().Lost, lost)", "",
+		severalCells,
+	},
+	{
+		"loans: a stop of which the home cell never hears", "internal/dispatcher/borrow.go",
+		"range loans.Stopped {", "range loans.Stopped[:0] {",
+		severalCells,
+	},
+	{
+		"loans: no builder, though another cell has one", "internal/dispatcher/borrow.go",
+		"return !t.lent && slices.ContainsFunc(tm.peers,", "return false && slices.ContainsFunc(tm.peers,",
+		severalCells,
+	},
+	{
+		"hosts: facts that the last leader lost are not sent again", "internal/cell/leader.go",
+		"range l.unapplied {", "range l.unapplied[:0] {",
+		"TestCellsOnFollowersOutlastTheLeader",
+	},
+	{
+		"hosts: an epoch that goes on after its post has gone", "internal/cell/cell.go",
+		"c.over = c.config.Lasting && int(fact.CellPosted.GetCell()) == c.config.Number", "",
+		"TestAReplacedEpochEndsAsSoonAsItReadsThat",
+	},
+	{
+		"hosts: a new epoch with the number of one that has lasted", "internal/leader/cell.go",
+		"if !inUse && (number > 0 || len(cs.all) == 1) {", "if number = 1; inUse || true {",
+		severalCells,
+	},
+	{
+		"hosts: a cell that stays though its ledger lags", "internal/leader/hosts.go",
+		"case l.now-c.caughtUp > hostPatience:", "case false:",
+		"TestACellLeavesAHostInTrouble",
+	},
+	{
+		"hosts: a cell that stays though it is cut from others", "internal/leader/hosts.go",
+		"case c.cutFor > cutPatience:", "case false:",
+		"TestACellLeavesAHostInTrouble",
 	},
 }
