@@ -35,15 +35,36 @@ func readBuildID(archive string) (string, error) {
 	return "", cmp.Or(err, fmt.Errorf("%s has no build ID", archive))
 }
 
-// stamp replaces the last part of a build ID, wherever the data has that ID, with the hash of the rest of the data.
-func stamp(data []byte, id string) []byte {
-	rest := bytes.ReplaceAll(data, []byte(id), make([]byte, len(id)))
-	if file, err := elf.NewFile(bytes.NewReader(data)); err == nil {
-		if note := file.Section(".note.gnu.build-id"); note != nil { // the linker derives it from the build ID
-			clear(rest[note.Offset+16 : note.Offset+note.Size])
+// stamp replaces the last part of a build ID, wherever a file has that ID, with the hash of the rest of the file.
+func stamp(name, id string) error {
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	var places []int
+	for at := 0; ; {
+		next := bytes.Index(data[at:], []byte(id))
+		if next < 0 {
+			break
+		}
+		places, at = append(places, at+next), at+next+len(id)
+		clear(data[at-len(id) : at])
+	}
+	if program, err := elf.NewFile(bytes.NewReader(data)); err == nil {
+		if note := program.Section(".note.gnu.build-id"); note != nil { // the linker derives it from the build ID
+			clear(data[note.Offset+16 : note.Offset+note.Size])
 		}
 	}
-	return bytes.ReplaceAll(data, []byte(id), []byte(path.Dir(id)+"/"+spell(sha256.Sum256(rest))))
+	file, err := os.OpenFile(name, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	id = path.Dir(id) + "/" + spell(sha256.Sum256(data))
+	for _, at := range places {
+		_, failed := file.WriteAt([]byte(id), int64(at))
+		err = cmp.Or(err, failed)
+	}
+	return cmp.Or(err, file.Close())
 }
 
 // forgetAction blanks the hash of the action in the build ID of an archive. No importer uses it, and without it an edit

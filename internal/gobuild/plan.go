@@ -175,7 +175,11 @@ func (p *planner) program(root *goPackage) string {
 		return p.leaveToGo(name, p.imports(link), goBuild(outDir+programOut, root.ImportPath)...)
 	}
 	d := p.draftOf(link)
-	d.then(command{Verb: moveVerb, Args: []string{d.rewrite(link.flag("-o")), outDir + programOut}})
+	for _, c := range d.Commands {
+		if i := slices.Index(c.Args, d.rewrite(link.flag("-o"))); i >= 0 {
+			c.Args[i] = outDir + programOut
+		}
+	}
 	return d.add(name)
 }
 

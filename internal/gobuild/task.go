@@ -53,7 +53,6 @@ type verb string
 const (
 	writeVerb  verb = "write"  // file, text
 	copyVerb   verb = "copy"   // from, to
-	moveVerb   verb = "move"   // from, to
 	packVerb   verb = "pack"   // archive, file...
 	stampVerb  verb = "stamp"  // file: completes its build ID
 	runVerb    verb = "run"    // program, argument...
@@ -128,13 +127,11 @@ func (p *performance) do(c command) error {
 	case writeVerb:
 		return writeFile(c.Args[0], []byte(c.Args[1]))
 	case copyVerb:
-		return rewrite(c.Args[0], c.Args[1], 0o666, bytes.Clone)
-	case moveVerb:
-		return rewrite(c.Args[0], c.Args[1], 0o777, bytes.Clone)
+		return rewrite(c.Args[0], c.Args[1], bytes.Clone)
 	case packVerb:
 		return pack(c.Args[0], c.Args[1:])
 	case stampVerb:
-		return rewrite(c.Args[0], c.Args[0], 0o666, func(data []byte) []byte { return stamp(data, p.buildID) })
+		return stamp(c.Args[0], p.buildID)
 	case runVerb, testVerb:
 		if err := p.process(c).Run(); err != nil {
 			return fmt.Errorf("%s: %w", path.Base(c.Args[0]), err)
@@ -152,17 +149,17 @@ func (p *performance) do(c command) error {
 		if c.Args[0] == "main" { // the build ID of its program holds its own
 			change = bytes.Clone
 		}
-		return cmp.Or(rewrite(workDir+"_pkg_.a", outDir+archiveOut, 0o666, change), writeFile(outDir+actionOut, p.action[:]))
+		return cmp.Or(rewrite(workDir+"_pkg_.a", outDir+archiveOut, change), writeFile(outDir+actionOut, p.action[:]))
 	}
 	return errors.New(c.Args[0])
 }
 
-func rewrite(from, to string, mode os.FileMode, change func([]byte) []byte) error {
+func rewrite(from, to string, change func([]byte) []byte) error {
 	data, err := os.ReadFile(from)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(to, change(data), mode)
+	return os.WriteFile(to, change(data), 0o666)
 }
 
 func (p *performance) process(c command) *exec.Cmd {
@@ -212,5 +209,5 @@ func (p *performance) export(c command) error {
 		return errors.New("go compiles this package otherwise by itself than for its importers; " +
 			"if GOFLAGS has -gcflags or -asmflags, begin their values with a pattern, such as all=")
 	}
-	return rewrite(archive, workDir+"_pkg_.a", 0o666, bytes.Clone)
+	return rewrite(archive, workDir+"_pkg_.a", bytes.Clone)
 }
