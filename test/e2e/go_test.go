@@ -177,6 +177,7 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.do("rm -r a text/*_test.go")
 		p.testsFail("no tests", "the project has no test")
 	})
+	t.Run("the page on several languages", func(t *testing.T) { buildMonorepo(t, cluster.Workspace(t)) })
 	part("refusals", func(t *testing.T, p *goProject) {
 		p.try("$quarry init -- -cover").Expect(t, 2, "-cover")
 		p.try("$quarry init absent").Expect(t, 2, "no program absent")

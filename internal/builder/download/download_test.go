@@ -187,3 +187,20 @@ func TestAModuleIsUnpackedOnlyIfItIsSound(t *testing.T) {
 	expectFailure(t, publish(map[string]string{top + "../../escapes": ""}), step.FetchFailed, "no sound archive")
 	expectFailure(t, publish(map[string]string{top + "bomb": strings.Repeat("0", 1<<20)}), step.FetchFailed, "are larger")
 }
+
+func TestAGoModFileIsCheckedByItsLineOfGoSum(t *testing.T) {
+	s := newSite(t)
+	request := s.request(t, "/ok/any-name")
+	text := "module example.test/m\n"
+	sum, err := dirhash.Hash1([]string{"go.mod"}, func(string) (io.ReadCloser, error) {
+		return io.NopCloser(strings.NewReader(text)), nil
+	})
+	integrity, badSum := step.ParseIntegrity(sum)
+	if err := errors.Join(err, badSum); err != nil {
+		t.Fatal(err)
+	}
+	s.body, request.Integrity = []byte(text), integrity
+	expectFile(t, NewClient(nil), request, "out/go.mod", text)
+	s.body, request.Dir = []byte("module example.test/other\n"), t.TempDir()
+	expectFailure(t, request, step.FetchFailed, "as a go.mod it is h1:")
+}
