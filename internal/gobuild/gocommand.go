@@ -10,10 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/kballard/go-shellquote"
 )
 
 // goCommand is a go, with the directory and the further variables that it runs with.
@@ -99,16 +98,36 @@ var knownFlags = map[string][]string{
 	"trimpath": nil, "v": nil, "vet": nil,
 }
 
+var flagWord = regexp.MustCompile(`'[^']*'|"[^"]*"|\S+`)
+
+// splitFlag returns no name for a word that is no flag.
+func splitFlag(word string) (name, value string) {
+	if word[0] == '"' || word[0] == '\'' {
+		word = strings.Trim(word, word[:1])
+	}
+	if strings.HasPrefix(word, "-") {
+		name, value, _ = strings.Cut(strings.TrimLeft(word, "-"), "=")
+	}
+	return name, value
+}
+
+// flagsOfImports leaves out of a value of GOFLAGS what holds only for the packages on the command line.
+func flagsOfImports(text string) string {
+	return flagWord.ReplaceAllStringFunc(text, func(word string) string {
+		name, value := splitFlag(word)
+		if value = strings.TrimSpace(value); (name == "gcflags" || name == "asmflags") && (value == "" || value[0] == '-') {
+			return ""
+		}
+		return word
+	})
+}
+
 // parseFlags reads a value of GOFLAGS.
 func parseFlags(text string) (map[string]string, error) {
-	words, err := shellquote.Split(text)
-	if err != nil {
-		return nil, fmt.Errorf("GOFLAGS: %w", err)
-	}
 	flags := map[string]string{}
-	for _, word := range words {
-		name, value, _ := strings.Cut(strings.TrimLeft(word, "-"), "=")
-		if !strings.HasPrefix(word, "-") {
+	for _, word := range flagWord.FindAllString(text, -1) {
+		name, value := splitFlag(word)
+		if name == "" {
 			return nil, fmt.Errorf("%s is no flag of go; write each as -flag or -flag=value", word)
 		} else if values, known := knownFlags[name]; !known || values != nil && !slices.Contains(values, value) {
 			return nil, fmt.Errorf("the flag %s does not work package by package; run go in a step of your own for that", word)

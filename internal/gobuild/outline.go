@@ -44,10 +44,21 @@ func outline(name string, text []byte) []byte {
 	switch {
 	case strings.HasSuffix(name, ".go"):
 		return outlineGo(name, text)
-	case isAboutModules(name) || bytes.Contains(text, []byte("go:build")) || bytes.Contains(text, []byte("+build")):
+	case isAboutModules(name):
 		return text
+	case !bytes.Contains(text, []byte("go:build")) && !bytes.Contains(text, []byte("+build")):
+		return nil
 	}
-	return nil
+	// Of assembly and the like, go reads the comments at the top, for their constraints.
+	s, file := newScanner(text, 0)
+	first, _, _ := s.Scan()
+	return text[:min(file.Offset(first)+1, len(text))]
+}
+
+func newScanner(text []byte, mode scanner.Mode) (*scanner.Scanner, *token.File) {
+	s, file := new(scanner.Scanner), token.NewFileSet().AddFile("", -1, len(text))
+	s.Init(file, text, nil, mode)
+	return s, file
 }
 
 // outlineGo keeps all up to the last import, and the lines of //go:embed. Of a test it also keeps what go needs for its
@@ -86,8 +97,7 @@ func embedLines(text []byte) (lines []byte) {
 	if !bytes.Contains(text, []byte(directive)) {
 		return nil
 	}
-	var s scanner.Scanner
-	s.Init(token.NewFileSet().AddFile("", -1, len(text)), text, nil, scanner.ScanComments)
+	s, _ := newScanner(text, scanner.ScanComments)
 	for {
 		if _, kind, word := s.Scan(); kind == token.EOF {
 			return lines

@@ -22,13 +22,17 @@ func ProgramOutput(dir string) string {
 	return strings.ReplaceAll(path.Join("program", dir), "/", ":")
 }
 
+// externalMark tells the external tests of a package x from a package in the directory x_test.
+const externalMark = " (external)"
+
 type planner struct {
 	Options
 	recipe   *Recipe
 	goTool   goCommand
 	settings map[string]string
-	packages map[string]*goPackage // by import path; those that are compiled again for a test too
+	packages map[string]*goPackage // by import path
 	script   *script               // of the programs, and then of the tests
+	asked    []string              // the packages that go was given for it
 	purpose  string                // ends the names of its steps
 	archives map[string]*archive   // by the ID of the action
 	vets     map[*action]string    // references to their directories of outputs
@@ -96,6 +100,9 @@ func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	p.packages = map[string]*goPackage{}
 	for _, one := range all {
 		importPath, _, _ := strings.Cut(one.ImportPath, " ")
+		if importPath == one.ForTest+"_test" {
+			importPath += externalMark
+		}
 		if one.ForTest == "" && len(one.Match) > 0 {
 			roots = append(roots, one)
 		}
@@ -133,18 +140,18 @@ func (p *planner) testProblem(root *goPackage) string {
 
 // ask reads what go would run for those of the packages that it can load. With any other, it would print nothing.
 func (p *planner) ask(ctx context.Context, roots []*goPackage, problem func(*goPackage) string, args ...string) error {
-	var sound []string
+	p.asked = nil
 	for _, one := range roots {
 		if problem(one) == "" {
-			sound = append(sound, one.ImportPath)
+			p.asked = append(p.asked, one.ImportPath)
 		}
 	}
 	var text []byte
 	var err error
-	if len(sound) > 0 {
+	if len(p.asked) > 0 {
 		tool := p.goTool
 		tool.env = append(slices.Clone(tool.env), "GODEBUG=gocachehash=1,goindex=0", "GOMAXPROCS=4")
-		if _, text, err = tool.run(ctx, slices.Concat(args, []string{"-n", "-pgo=off"}, sound)...); err != nil {
+		if _, text, err = tool.run(ctx, slices.Concat(args, []string{"-n", "-pgo=off"}, p.asked)...); err != nil {
 			return err
 		}
 	}

@@ -39,6 +39,20 @@ var (
 	workPath   = regexp.MustCompile(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
 )
 
+// source returns the package that an action compiles, or nil.
+func (p *planner) source(a *action) *goPackage {
+	external := p.packages[a.importPath+externalMark]
+	if external != nil && len(external.GoFiles) > 0 && slices.ContainsFunc(a.lines, func(line string) bool {
+		return strings.HasPrefix(line, "file "+external.GoFiles[0]+" ") && !slices.Contains(a.lines, recompiledLine)
+	}) {
+		return external
+	}
+	return p.packages[a.importPath]
+}
+
+// recompiledLine is among what go hashes for a package with the files of its tests.
+const recompiledLine = "forcelibrary\n"
+
 // imports returns the archives that go hashes for an action. For a link, those are all of the program.
 func (p *planner) imports(a *action) (imports []*archive) {
 	for _, line := range a.lines {
@@ -51,16 +65,16 @@ func (p *planner) imports(a *action) (imports []*archive) {
 
 // archive adds the step of a compile, and of all that it needs, unless the recipe has them.
 func (p *planner) archive(a *action) *archive {
-	if a == nil || p.packages[a.importPath] == nil {
+	if a == nil || p.source(a) == nil {
 		p.fail("go would use a package that it does not compile or list")
 		return &archive{}
 	} else if known := p.archives[a.id]; known != nil {
 		return known
 	}
-	source := p.packages[a.importPath]
+	source := p.source(a)
 	made := &archive{name: spell(sha256.Sum256([]byte(a.importPath))), imports: p.imports(a)}
 	p.archives[a.id] = made
-	made.isForTest = slices.ContainsFunc(a.lines, func(line string) bool { return strings.Contains(line, "_test.go ") }) ||
+	made.isForTest = source.ForTest != "" || slices.Contains(a.lines, recompiledLine) ||
 		slices.ContainsFunc(made.imports, func(other *archive) bool { return other.isForTest })
 	if made.isForTest && source.usesCgo() || slices.ContainsFunc(made.imports, (*archive).hasNoStep) {
 		return made
@@ -85,8 +99,11 @@ func (p *planner) cgo(a *action, imports []*archive) *draft {
 	if p.purpose == "" {
 		export.Args = append(export.Args, "-trimpath")
 	}
-	if export.Args = append(export.Args, a.importPath); p.packages[a.importPath].Standard { // all projects share it
-		export.Dir, export.Env = top, []string{"GO111MODULE=off"}
+	if !slices.Contains(p.asked, a.importPath) {
+		export.Env = []string{"GOFLAGS=" + flagsOfImports(os.Getenv("GOFLAGS"))}
+	}
+	if export.Args = append(export.Args, a.importPath); p.source(a).Standard { // all projects share it
+		export.Dir, export.Env = top, append(export.Env, "GO111MODULE=off")
 		d.take(p.settings["GOROOT"])
 	} else {
 		d.seeEverything()
@@ -141,7 +158,7 @@ func (p *planner) draftOf(a *action) *draft {
 	}
 	d.take(p.settings["GOROOT"] + "/pkg")
 	if a.kind == compiling {
-		d.takeSources(p.packages[a.importPath])
+		d.takeSources(p.source(a))
 	}
 	if a.kind != vetting {
 		d.hash(a)
@@ -180,11 +197,11 @@ const testMainFile = "_testmain.go"
 
 // hash gives the task the text that go hashes for an action, and the step each file and archive in it.
 func (d *draft) hash(a *action) {
-	p, text := d.planner, ""
+	p, text, source := d.planner, "", d.planner.source(a)
 	for _, line := range a.lines {
 		var part hashPart
 		if match := fileLine.FindStringSubmatch(line); match != nil && match[2] != testMainFile {
-			part = hashPart{Text: text + match[1], File: path.Join(p.packages[a.importPath].Dir, match[2])}
+			part = hashPart{Text: text + match[1], File: path.Join(source.Dir, match[2])}
 			d.take(part.File)
 		} else if match := importLine.FindStringSubmatch(line); match != nil {
 			part = hashPart{Text: text + match[1], Archive: d.takeArchive(p.script.byID[match[2]])}

@@ -206,8 +206,7 @@ func (p *performance) export(c command) error {
 	if id, err := readBuildID(archive); err != nil {
 		return err
 	} else if path.Dir(id) != spell(p.action) {
-		return errors.New("go compiles this package otherwise by itself than for its importers; " +
-			"if GOFLAGS has -gcflags or -asmflags, begin their values with a pattern, such as all=")
+		return errors.New("go has compiled this package in another way than it told the generator")
 	}
 	return rewrite(archive, workDir+"_pkg_.a", bytes.Clone)
 }

@@ -135,6 +135,8 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 	part("cgo", func(t *testing.T, p *goProject) {
 		p.do("$quarry init")
 		p.compare("b-twin", "b/twin")
+		p.do("rm build.json; $quarry init -- -gcflags=-N")
+		p.compare("b-twin", "b/twin", "-gcflags=-N")
 		p.do("sed -i s/7/9/ include/number.h")
 		p.Build("app/build.json^b-twin", "-o", "out")
 		equal(t, "the output after an edit of a header", p.Shell("out/b-twin 2>&1"), "18\n")
