@@ -9,7 +9,8 @@ import (
 )
 
 func TestAnOutlineChangesOnlyWithWhatGoReads(t *testing.T) {
-	const source = "//go:build linux\n\npackage p\n\nimport \"embed\"\n\nfunc F() int { return 1 }\n\n//go:embed a\nvar A embed.FS\n"
+	const source = "//go:build linux\n\npackage p\n\nimport \"embed\"\n\n" +
+		"func F() int { return 1 }\n\n//go:embed a\nvar A embed.FS\n"
 	const test = "package p\nfunc TestF(t *T) { one() }\nfunc helper() {}\nfunc ExampleF() {\n// Output: 1\n}\n"
 	const assembly = "//go:build linux\n\nTEXT f(SB)\n\tRET\n"
 	for _, c := range []struct {

@@ -86,7 +86,11 @@ func (p *planner) archive(a *action) *archive {
 		d = p.draftOf(a)
 	}
 	d.then(command{Verb: offerVerb, Args: []string{a.flag("-p")}})
-	made.outputs = d.add("compile " + a.importPath + p.purpose)
+	purpose := p.purpose
+	if made.isForTest {
+		purpose = " for one test"
+	}
+	made.outputs = d.add("compile " + a.importPath + purpose)
 	return made
 }
 

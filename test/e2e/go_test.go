@@ -157,7 +157,8 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 	})
 	part("an old go.mod", func(t *testing.T, p *goProject) {
 		p.do("sed -i /godebug/d go.mod; go mod edit -go=1.16; rm -r say text/*_test.go; sed -i /^go/d ../app-lib/go.mod")
-		p.do("sed -i /example.test.Dep/d go.mod; sed -i \"/Dep/d; s/dep.Word(), //\" cmd/hello/main.go; go mod tidy; $quarry init")
+		p.do("sed -i /example.test.Dep/d go.mod; sed -i \"/Dep/d; s/dep.Word(), //\" cmd/hello/main.go")
+		p.do("go mod tidy; $quarry init")
 		p.compare("hello", "cmd/hello")
 	})
 	part("a workspace", func(t *testing.T, p *goProject) {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -42,7 +43,8 @@ func buildMonorepo(t *testing.T, w *harness.Workspace) {
 	w.Write("copy/proto/build.json", `{"steps": {"go": {"inputs": {"api.pb.go": "./api"}}}, "outputs": {"go": "go^out"}}`)
 	w.Write("copy/proto/api", "package api\nfunc init() { println(\"made\") }")
 	w.Write("copy/service/cmd/report/api.go", `package main; import _ "example.com/service/api"`)
-	w.Shell(`sed -i "s|\"sources\":|\"sources/api/api.pb.go\": \"../proto/build.json^go/api.pb.go\", &|" copy/service/build.json`)
+	const file, line = "copy/service/build.json", `"sources/api/api.pb.go": "../proto/build.json^go/api.pb.go"`
+	w.Write(file, strings.ReplaceAll(w.Read(file), `"sources":`, line+`, "sources":`))
 	w.Build("copy/service/build.json^report", "-o", "out")
 	contains(t, "the output", w.Shell("out/report 2>&1"), "made")
 }
