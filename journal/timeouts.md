@@ -13,3 +13,5 @@
 A step that ends by itself before the supervisor's round has not been signalled, and its result stands.
 
 **A control that had to change.** The script that asked for this also had a control, whose test printed its line before it hung, and expected that line once. But it kept its handler for SIGTERM, which now prints the line again. No builder that sends the signal can pass both. `TestAStepThatTimesOutIsAskedToEndFirst` demands the exact log instead, with the lines from before and after the signal.
+
+A second reader agrees: with that control the handler and the script each print the line, and the contract demands both the signal and the whole log.
