@@ -158,9 +158,13 @@ func (bd *board) groupOf(source *step.Group) *group {
 func (bd *board) enrol(b *build, source *step.Group, place int) {
 	want := source.Wants[place]
 	t := bd.tasks.get(keyOf(want))
-	if t == nil || len(t.listed) == 0 || t.listed[len(t.listed)-1].build != b || t.rerun || t.state == parked ||
-		t.fetch != nil ||
-		t.failed+t.uncounted > 0 || t.least != t.most || len(t.pool.Members) == 0 {
+	if t == nil || len(t.listed) == 0 || t.listed[len(t.listed)-1].build != b {
+		return
+	}
+	if memory := want.Command.Handling().Memory; t.least != memory || t.most != memory {
+		return // even b may have been waiting on other terms
+	}
+	if t.rerun || t.state == parked || t.fetch != nil || t.failed+t.uncounted > 0 || len(t.pool.Members) == 0 {
 		return
 	}
 	g := bd.groupOf(source)
