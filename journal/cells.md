@@ -1,6 +1,6 @@
 # Cells: the seams
 
-**Outcome.** The leader, the owner of builds and the dispatcher's cell exchange only messages. The cell has its own loop and an epoch, and can begin anew while the leader lives. Schedulers still run one cell and one owner, both in the leader's process. [What is left](#what-is-left) has the steps from here to several of each.
+**Outcome.** The leader, the owner of builds and the dispatcher's cell exchange only messages. The cell has its own loop and an epoch, and can begin anew while the leader lives. This entry is about those seams, as they were first cut. [Several cells](several-cells.md) were built on them, and [What is left](#what-is-left) has the next steps.
 
 ## The problem
 
@@ -54,7 +54,7 @@ An answer can be lost with a stream. A lost entry is found again in the trace, b
 
 ### Routes
 
-`route.Of` hashes `EncodedCommand.Identifying`: the command without its handling, or an action's key. The test changes every field of a command in turn, by reflection, and demands the same route wherever the identity stays the same. So it covers fields that are added later. A fetch, when it exists, must return its `integrity` there. With one cell nothing is hashed.
+A route hashes the platform and `EncodedCommand.Identifying`: the command without its handling, or an action's key. The test changes every field of a command in turn, by reflection, and demands the same route wherever the identity stays the same. So it covers fields that are added later. A fetch returns its `integrity` there.
 
 ### Borrowing a builder
 
@@ -66,9 +66,9 @@ A step may have no builder in its home cell. There were three ways to run it els
 | Lend a whole builder for a while | The home cell needs no change. But one large builder would go back and forth between cells, with no regard for priorities. |
 | **Lend room for one lease** | The request waits in the lender's line, with its user's share and its priority. The home cell writes the lease, so attempts, origins and results have one master. |
 
-The third is built, in `dispatcher/peers.go`, `borrow.go` and `lend.go`. A lease's token names its home cell, since builders of every release send the token back. So whichever cell has a builder can pass on the news of its leases, even after a restart of either. The same rule will let a busy builder move between cells with no drain. The home cell asks one lender at a time, and a step lacks a builder only once all have declined. So `no_builder` needs no shared view of the farm.
+The third is built, in `dispatcher/peers.go`, `borrow.go` and `lend.go`. A lease's token names its step's route, since builders of every release send the token back. So whichever cell has a builder can pass on the news of its leases, even after a restart of either. The home cell asks one lender at a time, and a step lacks a builder only once all have declined. So `no_builder` needs no shared view of the farm.
 
-Only tests make loans so far. One of them runs three dispatchers with the builders' real table of leases, and begins epochs and breaks streams at random. In 8,000 seeds, no step started twice. The whole simulator has not run loans.
+One test runs three dispatchers with the builders' real table of leases, and begins epochs and breaks streams at random. In 8,000 seeds, no step started twice. The whole simulator runs loans too.
 
 ## What it costs
 
@@ -115,24 +115,19 @@ Files: `owner` but for `wants.go`; `cell/owners.go` and `cell/questions.go`; `ce
 
 ### B. Several cells
 
-Files: `cell/{builders,builds,cell,leader}.go`; `cell/route`; `cell/message/{epoch,leader,loans,queues}.go`; `dispatcher/fleet`; `dispatcher/{backup,borrow,counts,demand,lend,overview,peers,restart}.go`; `leader/{cell,leader,pressure,submit}.go`; `scheduler/{cell,change,loop,overview,standing,status,term,work}.go`; the cells' facts in `ledger/state`; `test/sim/{appointment,builder,cell}.go` and its checks.
+[They are built](several-cells.md). What remains:
 
-1. Divide the ledger's rows. Today a cell takes all of them for its own:
-   - `BuilderSeen` needs its cell, or each roll call waits for all builders and then records the others as down. But `Fleet.MayHold` must go on seeing the whole farm.
-   - `StepStopped` needs its cell, or `forgetUnwantedCounts` deletes the others' counts.
-   - Only the leader may propose a platform's image. Add each pool's slots to the summary, and move `PublishImages`, `ImagesSettled` and `CanaryImages` to their sum.
-2. Make `leader.cell` a slice, and give `Owner` the table. It already routes wants and gathers replies, and is tested with three cells. The leader must merge snapshots, in which a build counts once, and judge `IsLast` and a group's names across cells. Carry `Loans` between cells, and set `dispatcher.Config.Cell` and `Cells`. Run the simulator with three cells before any real process.
-3. Add the fact that says how many cells there are and which builders each has, with `--cells`. Start the loops in the leader's process.
-4. Finish loans. They begin only for a parked step. Still missing:
-   - a loan for a retry, for a backup, and in place of an unsound builder;
-   - stopping a borrowed batch step, which the lender must ask of the home cell;
-   - a borrowed run's log, recalls, and the search for overdue runs, none of which reaches a guest;
-   - a test of a last try and of a small disk on a borrowed builder.
-5. Host cells on any scheduler. The simulator already does, and `test/sim/appointment.go` shows what the host must do: wait for its copy, end the cell if that is replaced, and replace a cell that is silent.
-6. Let a cell outlast its leader. It ends with the term now, even on another scheduler. The appointment must become a fact, which a rule checks for each of the cell's facts in place of `Leader.Record`. The cell must keep its facts until they are applied, and send them again to the next leader.
-7. Move ranges, and spread a command by identity.
-
-Two things cross cells that did not before. A rerun against another identity's entry ends that identity's task only in its own cell. And `BuildReply.Chain` is the longest chain within one cell, so the metric of added wait would read too high: the owner should sum the chain from the answers' runs.
+1. Measure on a quiet farm what eight cells carry against one, and how long a division holds up steps. The 125 builders of a cell and the rule for the number of schedulers are estimates until then.
+2. The leader decodes each fact of a cell on another scheduler, adds the times, and encodes it again. A cell could send finished bytes.
+3. A division ends every cell's epoch, also where only one command is spread. Ending only the cells whose routes change would shorten the pause.
+4. These still look at one cell alone:
+   - `BuildReply.Chain` is the longest chain within a cell, so the metric of added wait reads too high. The owner should sum the chain from the answers' runs.
+   - A rerun against another identity's entry ends that identity's task only in its own cell.
+   - Guesses borrow no builder, and `LinkIsAtFault` compares a builder only with those of its cell.
+   - The part of the slots that a lower priority keeps is at least one in each cell.
+   - Two drains at the same moment, in two cells, may each take the other's builder to remain.
+5. `logs -f` says that a step is on no builder while the farm is divided anew.
+6. A builder that loses only large packets on the way to its cell's host is not relayed through the leader.
 
 ### C. Pay for a rebuild once
 

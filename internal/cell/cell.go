@@ -1,8 +1,7 @@
 // Package cell runs steps on a set of builders. A Cell is a dispatcher together with its streams: one to the leader,
 // one to each owner of builds, one to each other cell, and one to each builder. It follows its scheduler's copy of the
-// ledger, and all else that it hears or says is in package message.
-// It has no I/O, clock or goroutine: package scheduler gives it real
-// ones, and the simulator its own.
+// ledger, and all else that it hears or says is in package message. It has no I/O, clock or goroutine: package
+// scheduler gives it real ones, and the simulator its own.
 //
 // A Cell lives for one epoch, and keeps nothing that the next could not get again. Builders restate their leases,
 // owners restate their wants, and the ledger has the counts and the failures. The next epoch hands out nothing until

@@ -8,7 +8,8 @@ import (
 )
 
 // A step may run on the builder of another cell than its own. borrow.go is the side of the home cell, and spare.go says
-// when that borrows though it has builders. lend.go is the side of the lender. Invariants:
+// when that borrows though it has builders. lend.go is the side of the lender. otherlines.go keeps priorities and fair
+// shares across cells. Invariants:
 //   - Only the home cell leases, counts and records a step. So all that holds within one cell holds with loans too.
 //   - A lease's token names its step's route. So whichever epoch of whichever cell has the builder can pass its news
 //     on, also after the farm has been divided anew.

@@ -1,7 +1,6 @@
-// Package leader is all that a leader decides during one term: which builds it admits, which scheduler
-// evaluates each, how the farm is divided into cells, when their epochs begin and end,
-// and what a client may be told. It has no I/O, clock or
-// goroutine: package scheduler gives it real ones, and the simulator its own.
+// Package leader is all that a leader decides during one term: which builds it admits, which scheduler evaluates each,
+// how the farm is divided into cells, when their epochs begin and end, and what a client may be told. It has no I/O,
+// clock or goroutine: package scheduler gives it real ones, and the simulator its own.
 //
 // It runs no step. It knows the cells that do only by the messages of package message. The wants of builds and
 // their answers go past it, through the owner of each shard. Its own owner.Owner has only actions and questions.

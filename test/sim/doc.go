@@ -51,11 +51,14 @@
 // receipt outlive its disk, have the ledger forget that a wiped node has started, write past three silent nodes, and lose bytes
 // that must be rebuilt.
 //
-// # The cell
+// # Cells
 //
-// The cell has a loop of its own. Its streams to the leader and to the owner each have their own delays, even on one
+// A cell has a loop of its own. Its streams to the leader and to the owner each have their own delays, even on one
 // machine. In TestStormsOfARoamingCell each epoch begins on any scheduler, whose copy of the ledger may lag. Scenarios
 // kill the leader's, the cell's or an evaluator's scheduler alone, and leave an old epoch with all the builders.
+//
+// Storms of several cells carry loans between them on streams that break, and change the number of cells under load.
+// Every rule for one cell is checked across all: an identity starts once, and a builder gets no more than its slots.
 //
 // # Moving partitions
 //
