@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"fmt"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -12,6 +13,9 @@ import (
 // filesPerJob is small enough to spread one large directory over all readers.
 const filesPerJob = 64
 
+// toldAtOnce is how many entries the finished directories have when a reader gathers them.
+const toldAtOnce = 1024
+
 // A scan is the hashing of one directory. Whichever job ends last completes it,
 // so depth costs no descriptors and no goroutines.
 type scan struct {
@@ -21,7 +25,11 @@ type scan struct {
 	entries    []content.Entry
 	parts      join
 
-	// Under the Scanner's mutex.
+	id        FileID
+	directory *content.Directory // nil after an error
+	earlier   *scan              // in the Scanner's list of finished ones
+
+	mu      sync.Mutex
 	done    bool
 	node    content.Node
 	err     error
@@ -38,17 +46,14 @@ func (k scanKey) child(name string) scanKey { return scanKey{k.at.child(name), k
 
 // directory scans a directory, unless that has begun, and gives the outcome to then.
 func (s *Scanner) directory(c *pool, key scanKey, checkout *git.Checkout, then func(content.Node, error)) {
-	s.mu.Lock()
-	d, begun := s.scans[key]
-	if !begun {
-		d = &scan{scanKey: key, checkout: checkout}
-		s.scans[key] = d
-	}
+	found, begun := s.scans.LoadOrStore(key, &scan{scanKey: key, checkout: checkout})
+	d := found.(*scan)
+	d.mu.Lock()
 	done := d.done
 	if !done {
 		d.waiters = append(d.waiters, then)
 	}
-	s.mu.Unlock()
+	d.mu.Unlock()
 	if done {
 		then(d.node, d.err)
 	} else if !begun {
@@ -65,9 +70,7 @@ func (s *Scanner) begin(r *reader, d *scan, fd int) error {
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.ids[FileID{uint64(stat.Dev), stat.Ino}] = true //nolint:unconvert // The device is narrower on macOS.
-	s.mu.Unlock()
+	d.id = FileID{uint64(stat.Dev), stat.Ino} //nolint:unconvert // The device is narrower on macOS.
 	members, hasGit, err := r.list(fd, d.at, s.options.HeedGit)
 	if members = sortedEntries(members); err != nil || s.putAside(r.pool, d, members, hasGit) {
 		return err
@@ -109,9 +112,16 @@ func (s *Scanner) complete(d *scan, err error) {
 	if err == nil {
 		node, err = s.encode(d)
 	}
-	s.mu.Lock()
+	for d.earlier = s.finished.Load(); !s.finished.CompareAndSwap(d.earlier, d); {
+		d.earlier = s.finished.Load()
+	}
+	if s.untold.Add(int64(len(d.entries))) >= toldAtOnce && s.gathering.TryLock() {
+		s.gather()
+		s.gathering.Unlock()
+	}
+	d.mu.Lock()
 	d.done, d.node, d.err = true, node, explain(d.at, err)
-	s.mu.Unlock()
+	d.mu.Unlock()
 	for _, then := range d.waiters {
 		then(d.node, d.err)
 	}
@@ -125,11 +135,26 @@ func (s *Scanner) encode(d *scan) (content.Node, error) {
 	if directory.Size > content.MaxDirectoryBytes {
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)
 	}
-	s.bundle.Add(s.files.addDirectory(d.at.path, directory))
-	if s.options.Hashed != nil {
-		s.options.Hashed(directory)
-	}
+	d.directory = directory
 	return directory.Node(), nil
+}
+
+// gather puts the finished directories in the bundle. Only one goroutine at a time may call it.
+func (s *Scanner) gather() {
+	s.untold.Store(0)
+	var directories []*content.Directory
+	for d := s.finished.Swap(nil); d != nil; d = d.earlier {
+		if d.id != (FileID{}) {
+			s.ids[d.id] = true
+		}
+		if d.directory != nil {
+			s.bundle.Add(s.files.addDirectory(d.at.path, d.directory))
+			directories = append(directories, d.directory)
+		}
+	}
+	if s.options.Hashed != nil && len(directories) > 0 {
+		s.options.Hashed(directories)
+	}
 }
 
 func (r *reader) inDirectory(at location, work func(fd int) error) error {

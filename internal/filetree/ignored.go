@@ -140,11 +140,12 @@ func (s *Scanner) sift(listed listedDirectory, standings map[string]git.Standing
 // dropEmptied leaves out the directories that hold only what git ignores. Git lists them as ignored, and another
 // clone lacks them.
 func (s *Scanner) dropEmptied(d *scan) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	d.entries = slices.DeleteFunc(d.entries, func(entry content.Entry) bool {
-		isEmptied := entry.Kind == content.KindDirectory && entry.Ref == content.Empty &&
-			s.scans[d.child(entry.Name)].hasLeftOut
+		if entry.Kind != content.KindDirectory || entry.Ref != content.Empty {
+			return false
+		}
+		child, _ := s.scans.Load(d.child(entry.Name))
+		isEmptied := child.(*scan).hasLeftOut
 		d.hasLeftOut = d.hasLeftOut || isEmptied
 		return isEmptied
 	})

@@ -94,6 +94,7 @@ func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node
 	res.parts = join{left: len(jobs), then: func(first error) { err = first }}
 	for len(jobs) > 0 {
 		runJobs(ctx, s.options.Stats, jobs)
+		s.gather()
 		var unanswered error
 		if jobs, unanswered = s.askGit(ctx); unanswered != nil {
 			return nil, fmt.Errorf("nothing is uploaded, since what git ignores must be left out: %w", unanswered)

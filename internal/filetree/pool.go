@@ -33,14 +33,27 @@ func runJobs(ctx context.Context, stats *StatCache, jobs []job) {
 	c.work()
 }
 
-func (c *pool) add(jobs ...job) {
+// lock tries for about as long as a thread takes to sleep and wake. Nobody holds it for longer, unless preempted.
+func (c *pool) lock() {
+	const tries = 2000
+	for range tries {
+		if c.mu.TryLock() {
+			return
+		}
+	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
+}
+
+func (c *pool) add(jobs ...job) {
+	c.lock()
 	c.jobs = append(c.jobs, jobs...)
+	more := max(0, min(c.busy+len(c.jobs), c.most)-c.readers)
+	c.readers += more
+	c.mu.Unlock()
 	for range jobs {
 		c.changed.Signal()
 	}
-	for ; c.readers < c.busy+len(c.jobs) && c.readers < c.most; c.readers++ {
+	for range more {
 		go func() {
 			ownDescriptorTable()
 			c.work()
@@ -50,7 +63,7 @@ func (c *pool) add(jobs ...job) {
 
 func (c *pool) work() {
 	r := newReader(c)
-	c.mu.Lock()
+	c.lock()
 	defer c.mu.Unlock()
 	for c.busy+len(c.jobs) > 0 {
 		if len(c.jobs) == 0 {
@@ -63,7 +76,7 @@ func (c *pool) work() {
 		c.mu.Unlock()
 		next(r)
 		r.handOver()
-		c.mu.Lock()
+		c.lock()
 		c.busy--
 	}
 	c.changed.Broadcast()

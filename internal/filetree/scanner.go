@@ -6,6 +6,7 @@ package filetree
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/git"
@@ -18,8 +19,8 @@ type Options struct {
 	HeedGit bool
 	// Stats, if set, spares the reading of files that have not changed since an earlier scan.
 	Stats *StatCache
-	// Hashed, if set, is told of each directory, after those below it. Several readers may call it at once.
-	Hashed func(*content.Directory)
+	// Hashed, if set, is told of all directories, some at a time. Readers call it, one at a time.
+	Hashed func([]*content.Directory)
 }
 
 // A Scanner hashes files and directories in parallel. It implements seal.Files,
@@ -37,9 +38,16 @@ type Scanner struct {
 	checkouts git.Checkouts
 	leftOut   []string
 
+	ids map[FileID]bool // of the directories that have been read; also while gathering
+
+	// Readers share no lock that they take for each directory. One that waits gives up its thread, which takes longer
+	// than a directory does, so they would soon all stand in line. See journal/scanning.md.
+	scans     sync.Map             // from a scanKey to its *scan
+	finished  atomic.Pointer[scan] // the last of those that are not yet in the bundle
+	untold    atomic.Int64         // about how many entries they have
+	gathering sync.Mutex           // which nobody waits for
+
 	mu        sync.Mutex
-	scans     map[scanKey]*scan
-	ids       map[FileID]bool // of those directories
 	questions questions
 }
 
@@ -51,7 +59,7 @@ func (s *Scanner) Directories() map[FileID]bool { return s.ids }
 
 // NewScanner returns a Scanner that adds what it finds to bundle.
 func NewScanner(bundle *content.Bundle, options Options) *Scanner {
-	s := &Scanner{bundle: bundle, options: options, scans: map[scanKey]*scan{}, ids: map[FileID]bool{}}
+	s := &Scanner{bundle: bundle, options: options, ids: map[FileID]bool{}}
 	s.files.listed = map[content.Digest]slot{}
 	bundle.Offer(&s.files)
 	return s

@@ -14,6 +14,8 @@ import (
 	"os"
 	"strings"
 	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // ReadIndex finds out what the checkout tracks, unless that is known.
@@ -28,22 +30,52 @@ func (c *Checkout) ReadIndex(ctx context.Context) error {
 var hashSizes = map[string]int{"sha1": sha1.Size, "sha256": sha256.Size}
 
 func (c *Checkout) listIndex(ctx context.Context) ([]string, error) {
-	answer := c.start(ctx, "", "rev-parse", "--show-object-format", "--git-path", "index")
-	const usual = ".git/index"
-	data, unread := os.ReadFile(c.absolute(usual)) // while git starts
-	output, err := answer()
-	if err != nil {
+	const usualFormat, usualFile = "sha1", ".git/index"
+	var output string
+	var asking errgroup.Group
+	asking.Go(func() (err error) {
+		output, err = c.run(ctx, "", "rev-parse", "--show-object-format", "--git-path", "index")
+		return err
+	})
+	names, isPlain := parseIndex(readIndex(c.absolute(usualFile)), hashSizes[usualFormat]) // meanwhile
+	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	format, file, _ := strings.Cut(strings.TrimSuffix(output, "\n"), "\n")
-	if file != usual {
-		data, unread = os.ReadFile(c.absolute(file))
+	if format, file, _ := strings.Cut(strings.TrimSuffix(output, "\n"), "\n"); format != usualFormat || file != usualFile {
+		names, isPlain = parseIndex(readIndex(c.absolute(file)), hashSizes[format])
 	}
-	if names, isPlain := parseIndex(data, hashSizes[format]); unread == nil && isPlain {
+	if isPlain {
 		return names, nil
 	}
 	listing, err := c.run(ctx, "", "ls-files", "-z")
 	return records(listing), err
+}
+
+// readIndex returns nil after an error, which git will report. Most of its time goes to faulting in fresh memory,
+// which several threads can do at once.
+func readIndex(name string) []byte {
+	const pieceBytes = 1 << 20
+	file, err := os.Open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil
+	}
+	data := make([]byte, info.Size())
+	var pieces errgroup.Group
+	for offset := 0; offset < len(data); offset += pieceBytes {
+		pieces.Go(func() error {
+			_, err := file.ReadAt(data[offset:min(offset+pieceBytes, len(data))], int64(offset))
+			return err
+		})
+	}
+	if pieces.Wait() != nil {
+		return nil
+	}
+	return data
 }
 
 // parseIndex returns the names in an index of version 2 or 3, which share its bytes. It reports false for one that is

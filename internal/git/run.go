@@ -40,11 +40,6 @@ var foreignVariables = []string{
 //
 // Git finds the repository itself, because with --git-dir it would obey the settings of one that another user owns.
 func (c *Checkout) run(ctx context.Context, input string, arguments ...string) (string, error) {
-	return c.start(ctx, input, arguments...)()
-}
-
-// start is the first half of run, and returns the second.
-func (c *Checkout) start(ctx context.Context, input string, arguments ...string) func() (string, error) {
 	own := []string{"--work-tree=.", "--no-optional-locks", "-c", "core.fsmonitor="}
 	command := exec.CommandContext(ctx, "git", append(own, arguments...)...)
 	var output, messages bytes.Buffer
@@ -53,16 +48,11 @@ func (c *Checkout) start(ctx context.Context, input string, arguments ...string)
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(foreignVariables, name)
 	}), "LC_ALL=C", "GIT_CEILING_DIRECTORIES="+path.Dir(c.Top))
-	err := command.Start()
-	return func() (string, error) {
-		if err == nil {
-			err = command.Wait()
-		}
-		if err := c.judge(ctx, arguments[0], err, strings.TrimSpace(messages.String())); err != nil {
-			return "", err
-		}
-		return output.String(), nil
+	err := command.Run()
+	if err := c.judge(ctx, arguments[0], err, strings.TrimSpace(messages.String())); err != nil {
+		return "", err
 	}
+	return output.String(), nil
 }
 
 // judge takes the outcome of one of git's commands, and what it has printed on its standard error.

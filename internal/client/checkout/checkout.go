@@ -73,7 +73,7 @@ func newReading(file string) *reading {
 
 // read writes nothing, but for a note of what git took long to find.
 func read(
-	ctx context.Context, file string, hashed func(*content.Directory), settings ...func(*seal.Sealer),
+	ctx context.Context, file string, hashed func([]*content.Directory), settings ...func(*seal.Sealer),
 ) (*Snapshot, error) {
 	bundle, options := new(content.Bundle), filetree.Options{HeedGit: true, Hashed: hashed}
 	cache, noCache := os.UserCacheDir()

@@ -6,8 +6,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A Progress collects the directories of a snapshot while they are hashed. Each comes after those below it.
-// It is safe for concurrent use.
+// A Progress collects the directories of a snapshot while they are hashed. It is safe for concurrent use.
 type Progress struct {
 	mu          sync.Mutex
 	grown       sync.Cond
@@ -23,10 +22,13 @@ func newProgress() *Progress {
 	return p
 }
 
-func (p *Progress) add(directory *content.Directory) {
+func (p *Progress) add(directories []*content.Directory) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.directories, p.entries = append(p.directories, directory), p.entries+len(directory.Entries)
+	p.directories = append(p.directories, directories...)
+	for _, directory := range directories {
+		p.entries += len(directory.Entries)
+	}
 	if p.entries >= p.wanted {
 		p.grown.Signal()
 	}
