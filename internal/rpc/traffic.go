@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
@@ -38,7 +37,10 @@ func (t countedTransport) ClientHandshake(ctx context.Context, authority string,
 	greeting := &greetingConn{Conn: metered(socket), limit: silenceOn(under)}
 	below := &gatherer{Conn: greeting}
 	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, below)
-	if err = cmp.Or(err, greeting.end()); err != nil {
+	if err == nil { // a handshake that was cancelled may still be reading
+		err = greeting.end()
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	conn = &gatheredConn{Conn: conn, below: below}
