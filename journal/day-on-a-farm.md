@@ -105,3 +105,8 @@ The machines were far worse than last time. Their hosts took 10 to 50% of the pr
 Two builders' machines had an older kernel, whose tmpfs lists in another order. That is the other system image of the earlier runs. They were replaced before the load.
 
 Writing events in batches took those of a rebuild from 0.48 s of CPU to 0.2 s, in a benchmark.
+
+## The question for the run after that
+
+Those findings have had answers: a success tells its watcher of all steps, herds are spread over machines, booked steps' inputs are read ahead, and a supervisor no longer blames steps for its own waits. Cells and owners now run on all schedulers, and checkouts lie on a tmpfs.
+**Does a Day now pass its gates, and which hop is the largest?** All of those changes act on a herd on separate machines, so only the same farm can say. It gets a new seed.

@@ -39,7 +39,7 @@ So that figure varies by more than all these changes gain.
 | A section stays unchanged if only its directories' digests differ | none at first, since the short way to a listing missed paths that begin with `./`. Then about 4 to 2.7 ms, on busy cores |
 
 **Wrong guesses.** That the client's exit takes 14 to 19 ms: it takes 4, and the rest is the build's last commit and its confirmation.
-That the scan is short of threads: with 12, 16, 24 and 31 readers the command took 64, 60, 57 and 64 ms. It keeps only about 11 cores busy, and I did not find out why.
+That the scan is short of threads: with 12, 16, 24 and 31 readers the command took 64, 60, 57 and 64 ms. It keeps only about 11 cores busy, and I did not find out why. ([Its readers stood in line](scanning.md#readers-that-stood-in-line).)
 `quarry up`'s limit of eight threads for a builder was not varied. No stage of a builder has more parallel work than that.
 
 Two thirds of the program's start are libraries' `init`, none over 0.6 ms. A second program for clients would avoid them, but the head start hides most of it.

@@ -106,3 +106,26 @@ Two trials with Git 2.39 on ext4 and Linux 7.3 passed all those guards, and in b
 | A file is added under a `clean` filter that keeps its size. Then the attribute is removed. | The index does not say which conversions were in force when an entry was made. We can read only today's. |
 
 Both are rare, and both would ship a binary of other sources than the user has. The missing facts lie in the past, so no further check can supply them. The client does not read the index.
+
+## Readers that stood in line
+
+On 32 cores a scan kept only about 11 busy, and heeding git had made a new checkout 20 ms slower. A probe showed 1,050 ms inside jobs for 600 ms of CPU, and stretches in which jobs ended at a tenth of their usual rate.
+Each directory took nine locks that all readers share. A reader is tied to its thread, so one that waits hands its processor to another thread and must be handed one back. That takes longer than a directory does, so a short line grows.
+
+Finished directories now go on a list without a lock, and whichever reader is free puts them in the bundle. Scans are found in a `sync.Map`. The queue of jobs keeps its lock, but a reader tries for a while before it waits, and no thread is started under it. Git's index is read in pieces, beside `git rev-parse`.
+
+The whole `quarry build` of one step whose input is a checkout of 46,000 small files with one edit, on 32 cores. Each figure is a median of 11 or 21 commands, in ms:
+
+| | a new home | with `--key` | digests remembered |
+| --- | --- | --- | --- |
+| 0.9, three runs | 81; 89; 83 | 161; 168; 156 | 75; 80; 71 |
+| before this change, in turn with those | 101; 103; 102 | 110; 131; 126 | 81; 90; 88 |
+| 0.9, in a later series | 105; 176*; 101 | 181; 251*; 186 | 106; 126*; 110 |
+| after it, in turn with those | 116*; 82; 111* | 133*; 90; 125* | 135*; 68; 113* |
+
+\* The host kept the processors waiting for 30 s or more in all, against at most 6 s in the other runs. So the gain of 20 ms rests on one quiet run. The parts of the change were not timed apart.
+
+## Half a million files
+
+With 572,000 files on 4 busy cores, a new client sealed in 1.83 s. Writing the remembered digests after the submission, and collecting them in blocks, took that to 1.59 s.
+The upload then took 70 ms, of which 60 built an index of all files, only to ask whether the user's own key is one of them. The first few such questions now search the lists, which about halved the upload.
