@@ -177,8 +177,8 @@ func faultFlags(f *pflag.FlagSet, s *settings) {
 	// Keeps the cache in a bucket, and damages its objects. Off, since it needs that program and --retention. Turn it on
 	// after a change to how objects are read, renewed or collected. See journal/bugs/renewal-hands-rot-on.md.
 	f.StringVar(&s.shape.SeaweedFS, "seaweedfs", "", "the path of SeaweedFS's `program`, weed")
-	// Finds builds that fail for another's URLs, or take a mirror's lie. Off, since builders in a private network could not
-	// reach the mirror. Turn it on after a change to fetches. See journal/checking-cells.md.
+	// Finds builds that fail for another's URLs, or take a mirror's lie. Off, since builders in a private network could
+	// not reach the mirror. Turn it on after a change to fetches. See journal/checking-cells.md.
 	f.BoolVar(&s.mirror, "mirror", false, "also fetch files from a mirror that lies, stalls and vanishes")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")

@@ -34,7 +34,7 @@ var nextRelease = []struct{ file, after, insert string }{
 	{"internal/version/version.go", "const Protocol = ", "1 + "},
 	{"internal/step/behaviour.go", "const Behaviour = ", "1 + "},
 	{"internal/step/behaviour.go", "BehaviourAt = map[int]int{", fmt.Sprint(version.Protocol+1, ": Behaviour, ")},
-	{"internal/client/submit.go", "&wire.BuildRequest{", `Novel: s.options.Key == "novel", `},
+	{"internal/client/submit.go", "Canary: s.options.Canary", `, Novel: s.options.Key == "novel"`},
 	{"internal/ledger/state/rules.go", "switch kind := fact.GetKind().(type) {", `
 		case *wire.Fact_Novel:
 			return a.addRule(&wire.QuarantineRule{Key: "novel", Builder: "novel"})`},
@@ -63,8 +63,8 @@ func build(program string) error {
 	for _, edit := range nextRelease {
 		onDisk, err := os.ReadFile(edit.file)
 		source := cmp.Or(sources[edit.file], string(onDisk))
-		if err != nil || !strings.Contains(source, edit.after) {
-			return errors.Join(err, fmt.Errorf("%s lacks %q", edit.file, edit.after))
+		if err != nil || strings.Count(source, edit.after) != 1 {
+			return errors.Join(err, fmt.Errorf("%s must have %q once", edit.file, edit.after))
 		}
 		sources[edit.file] = strings.Replace(source, edit.after, edit.after+edit.insert, 1)
 	}

@@ -63,7 +63,8 @@ func (j Job) fetching() (recipe, table) {
 		Steps: map[string]step{
 			FetchStep: {Fetch: source},
 			"use": {
-				Inputs: table{"file": FetchStep + "^out", "in": "./in"}, Run: shell("cat in file >out"), Outputs: table{"out": "out"},
+				Inputs: table{"file": FetchStep + "^out", "in": "./in"}, Run: shell("cat in file >out"),
+				Outputs: table{"out": "out"},
 			},
 		},
 		Outputs: table{"out": "use^out"},
