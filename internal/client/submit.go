@@ -206,23 +206,6 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 	}
 }
 
-// backdate returns the content.Terms.Backdate of the sources. A leader of 0.9 keeps all for the retention time.
-func (s *submission) backdate(ctx context.Context) (period content.Period, err error) {
-	if s.options.Retain == 0 && s.options.Priority != wire.Batch {
-		return 0, nil
-	}
-	request := &wire.SubmitRequest{Retain: s.options.Retain.Microseconds()}
-	request.Request = &wire.BuildRequest{Priority: s.options.Priority}
-	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
-		response, err := unary(ctx, scheduler.Backdate, request)
-		if period = content.Period(response.GetPeriod()); status.Code(err) == codes.Unimplemented {
-			return nil
-		}
-		return err
-	})
-	return period, err
-}
-
 // A staleness is what one offer's stale uploads have come to.
 type staleness struct {
 	uploads   int

@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// backdate returns the content.Terms.Backdate of the sources. A leader of 0.9 keeps all for the retention time.
+func (s *submission) backdate(ctx context.Context) (period content.Period, err error) {
+	if s.options.Retain == 0 && s.options.Priority != wire.Batch {
+		return 0, nil
+	}
+	request := &wire.SubmitRequest{Retain: s.options.Retain.Microseconds()}
+	request.Request = &wire.BuildRequest{Priority: s.options.Priority}
+	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		response, err := unary(ctx, scheduler.Backdate, request)
+		if period = content.Period(response.GetPeriod()); status.Code(err) == codes.Unimplemented {
+			return nil
+		}
+		return err
+	})
+	return period, err
+}
