@@ -26,3 +26,9 @@ A *brief* build counts as accepted up to seven periods earlier. By arithmetic, t
 - Merged directories, timelines and the logs of failed steps keep their full stamps. They are small, and other builds share them without a word to the cache.
 - If two cache nodes lose a blob of the present period, and a brief build makes it again, a scheduler may still take it for fully stamped until the period ends.
 - In a bucket, a reader looks for a backdated blob in the two latest folders first, and so makes a few more requests.
+
+## An old fault that it showed
+
+A test showed the pin of a runaway build as lost. No byte was gone. Listing a failed build retains its entries in every period but 0, by a walk that has a build's limit on memory. The huge recipe that had ended the build stopped that walk too, so the listing counted as incomplete. Any cluster past its first period could do that, and no test had left period 0 first. The listing now goes on with the walk that has no limit, as a failing build already did.
+
+I first guessed that the build and the survey had met their limits in different words. They had not.

@@ -113,7 +113,14 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 			roots = appendBlobs(roots, entry, false)
 		}
 	}
-	if gone, _, err = k.retainTrees(ctx, roots, nil); err != nil {
+	gone, _, err = k.retainTrees(ctx, roots, nil)
+	if _, atLimit := errors.AsType[*step.Failure](err); atLimit && k.graph == nil { // of a build that has ended at one
+		found, err := k.season.stamper(k.world).Trees(ctx, roots)
+		if err != nil {
+			return nil, err
+		}
+		gone = found.Gone
+	} else if err != nil {
 		return nil, err
 	}
 	return gone, k.retainStandInLogs(ctx, entries, gone)
