@@ -135,3 +135,17 @@ func TestAStepThatOutgrowsABorrowedDiskGoesToALargerOne(t *testing.T) {
 		t.Errorf("no step has met the small disk: %q", r.startsOn)
 	}
 }
+
+func TestWhySaysOfWhichCellItCountsTheSlots(t *testing.T) {
+	r := newRegion(t, 0, []int{3}, []int{2})
+	r.lasting("")
+	r.submit(r.cells[1], "build", "ada", wire.Normal, stepsNamed("a", 20)...)
+	r.pass(time.Second)
+	var said []string
+	for _, wait := range r.cells[1].Obstacles("build") {
+		said = append(said, string(wait.GetMessage()))
+	}
+	if all := strings.Join(said, "\n"); !strings.Contains(all, "in cell 2 of 2, all 2 slots are busy") {
+		t.Errorf("it says %q", all)
+	}
+}

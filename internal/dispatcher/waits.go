@@ -221,8 +221,12 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 		return t.wait(wire.WaitPaced, "the schedulers are behind in recording results")
 	}
 	place := share.Place()
-	wait := t.wait(wire.WaitSlot, "%s%s. This build is number %d in line for platform %q%s",
-		occupancy(p), sparing(p), place, p.Platform.Name, at(share.Priority()))
+	var where string
+	if len(in.peers) > 0 {
+		where = fmt.Sprintf("in cell %d of %d, ", in.config.Cell+1, len(in.peers)+1)
+	}
+	wait := t.wait(wire.WaitSlot, "%s%s%s. This build is number %d in line for platform %q%s",
+		where, occupancy(p), sparing(p), place, p.Platform.Name, at(share.Priority()))
 	if memory := t.size().Memory; memory > 0 {
 		wait.Message = fmt.Appendf(wait.Message, ". The step needs %s of memory", bytesText(memory))
 	}

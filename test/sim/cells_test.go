@@ -2,7 +2,9 @@ package sim
 
 import (
 	"testing"
+	"time"
 
+	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
@@ -28,4 +30,29 @@ func TestStormsOfSeveralCells(t *testing.T) {
 			}), tallyLoans)
 		})
 	}
+}
+
+// The batch steps have one home, so some hold the other cell's slots. The later build needs all slots at once.
+func TestBatchStepsMakeWayOnBorrowedBuildersToo(t *testing.T) {
+	t.Parallel()
+	playCells(t, 2, roomy, func(c *cluster) {
+		c.workload.shortest = time.Minute
+		slots := roomy.builders * roomy.slots
+		batch := c.users.build(&order{
+			user: "nightly", key: "batch", recipe: fan("batch", c.workload.steady, slots), priority: wire.Priority_PRIORITY_BATCH,
+		})
+		c.await("all slots to be busy", 10*time.Second, func() bool { return len(c.checker.starts) == slots })
+		later := c.order(fan("later", c.workload.steady, slots), false)
+		c.await("all but a slot in each cell to change hands", 20*time.Second, func() bool {
+			return len(c.checker.starts) >= 2*slots-2
+		})
+		c.workload.shortest = time.Second
+		c.expect(later, succeeded)
+		c.expect(batch, succeeded)
+		stops := 0
+		for _, starts := range c.checker.starts {
+			stops += starts - 1
+		}
+		c.demand(stops >= slots-2, "only %d batch steps were stopped, so others ran on beside the later ones", stops)
+	})
 }

@@ -79,13 +79,15 @@ func TestStormsOfDivisionsBesideFaults(t *testing.T) {
 	}
 }
 
-// The step runs on while its count is in one cell and then in another.
+// Steps run on, or wait for a slot, while their counts are in one cell and then in another.
 func TestAStepKeepsItsAttemptsThroughDivisions(t *testing.T) {
 	t.Parallel()
-	playCells(t, 2, roomy, func(c *cluster) {
+	narrow := roomy
+	narrow.slots = 1
+	playCells(t, 2, narrow, func(c *cluster) {
 		c.workload.shortest = 2 * time.Second
 		var orders []*order
-		for range 6 {
+		for range 12 {
 			failing := c.workload.defineWith(step.Handling{Retries: 2}, c.workload.failing.Run)
 			orders = append(orders, c.order(c.workload.around(failing, source), false))
 		}
@@ -116,6 +118,22 @@ func TestBuildersMoveToEvenOutTheCells(t *testing.T) {
 		c.expectAll([]*order{o, c.order(fan("later", c.workload.steady, 40), false)})
 		c.wait(time.Minute)
 		c.demand(len(c.buildersIn(0)) == 2 && c.cell().Epoch == epoch, "builders went on moving, or the cells began anew")
+	})
+}
+
+// Every builder has a step, and a step that was taken for lost would find a free slot at once.
+func TestABuilderMovesOnlyOnceItsStepsHaveEnded(t *testing.T) {
+	t.Parallel()
+	wide := roomy
+	wide.builders = 6
+	playCells(t, 2, wide, func(c *cluster) {
+		for _, b := range c.buildersIn(0)[1:] {
+			b.kill()
+		}
+		c.wait(10 * time.Second)
+		c.workload.shortest = time.Minute
+		c.expectAll([]*order{c.order(fan("long", c.workload.steady, 3*wide.slots+1), false)})
+		c.await("a builder to move", 3*time.Minute, func() bool { return len(c.buildersIn(0)) == 2 })
 	})
 }
 

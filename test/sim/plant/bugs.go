@@ -489,7 +489,7 @@ var bugs = []bug{
 	{
 		"division: a builder that moves with its steps", "internal/dispatcher/fleet/moving.go",
 		"case f.employer.Leases(b) == 0:", "case true:",
-		"TestBuildersMoveToEvenOutTheCells",
+		"TestABuilderMovesOnlyOnceItsStepsHaveEnded",
 	},
 	{
 		"division: a spread command that stays in one cell", "internal/cell/route/route.go",
@@ -509,7 +509,7 @@ var bugs = []bug{
 	{
 		"loans: a stop of which the home cell never hears", "internal/dispatcher/borrow.go",
 		"range loans.Stopped {", "range loans.Stopped[:0] {",
-		severalCells,
+		"TestBatchStepsMakeWayOnBorrowedBuildersToo",
 	},
 	{
 		"loans: no builder, though another cell has one", "internal/dispatcher/borrow.go",
