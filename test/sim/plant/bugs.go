@@ -323,7 +323,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a second backup", "internal/dispatcher/backup.go",
-		"!t.backedUp && !t.rerun && t.fetch == nil && len(t.attempts) == 1", "!t.rerun",
+		"!t.backedUp && !t.rerun && len(t.attempts) == 1", "!t.rerun",
 		farmStorms,
 	},
 	{
