@@ -24,7 +24,7 @@ A *brief* build counts as accepted up to seven periods earlier. By arithmetic, t
 ## Limits
 
 - Merged directories, timelines and the logs of failed steps keep their full stamps. They are small, and other builds share them without a word to the cache.
-- If two cache nodes lose a blob of the present period, and a brief build makes it again, a scheduler may still take it for fully stamped until the period ends.
+- If two cache nodes lose a blob of the present period, and a brief build stores the same bytes, a scheduler may still take it for fully stamped until the period ends. A rerun is never backdated, so this takes another step or a source with those bytes.
 - In a bucket, a reader looks for a backdated blob in the two latest folders first, and so makes a few more requests.
 
 ## An old fault that it showed

@@ -165,6 +165,7 @@ func (as *assigner) leaseAs(
 	if t.rerun {
 		a.origin = a.originNow()
 		lease.Origin = a.origin
+		lease.Backdate = 0 // it may bring back bytes that others count on for the whole retention time
 	} else {
 		lease.Origin = &wire.Origin{Build: a.owner.id}
 	}

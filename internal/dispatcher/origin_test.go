@@ -78,3 +78,20 @@ func TestNoBuildHearsOfADifferenceThatTheLedgerLacksForIt(t *testing.T) {
 	f.wantAnswers("first", step.Nondeterministic)
 	f.wantAnswers("late", step.Nondeterministic)
 }
+
+func TestABriefBuildBackdatesNoRerun(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.AddBuild("brief", "u", wire.Normal, false)
+	f.Backdate("brief", 3)
+	for name, want := range map[string]uint32{"first run": 3, "rerun": 0} {
+		asked := wide(name, 1)
+		asked.Rerun = name == "rerun"
+		f.Want("brief", []step.Want{asked})
+		f.flush()
+		lease := f.take(b)
+		if f.send(b, success(lease, "y")); lease.GetBackdate() != want {
+			t.Errorf("a %s has the backdate %d", name, lease.GetBackdate())
+		}
+	}
+}
