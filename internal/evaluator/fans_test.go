@@ -166,3 +166,53 @@ func TestAnHeirTakesNoQuarantinedEntryForAMember(t *testing.T) {
 		t.Fatal("the heir has used the entry")
 	}
 }
+
+// A fan holds hits that were good for earlier builds. Each build still judges them by its own rules.
+func TestABuildJudgesTheHitsOfAFan(t *testing.T) {
+	const compiles = 200
+	commit := layered(compiles, "", 0, 0)
+	warm := func(t *testing.T) (f *farm, compile *step.Entry) {
+		t.Helper()
+		f = newFarm(t, 1, hasher)
+		f.submit(commit, inPeriod(1)).rest()
+		id := f.running[7].ID
+		f.finish()
+		f.build(commit, inPeriod(1))
+		return f, f.trace[id]
+	}
+	t.Run("quarantine", func(t *testing.T) {
+		f, compile := warm(t)
+		f.index++
+		f.quarantine = f.quarantine.With(step.Rule{Index: f.index, Steps: []step.ID{compile.ID}})
+		if f.build(commit, inPeriod(1)); f.runs[step.Successor(compile.ID)] != 1 {
+			t.Error("it took an entry in quarantine")
+		}
+	})
+	t.Run("collected", func(t *testing.T) {
+		f, compile := warm(t)
+		f.store.Delete(compile.Outputs[0].Digest)
+		if f.build(commit, inPeriod(9)); f.runs[compile.ID] != 2 {
+			t.Error("it took an entry whose output is gone")
+		}
+	})
+	t.Run("expired", func(t *testing.T) {
+		f, compile := warm(t)
+		delete(f.trace, compile.ID)
+		if f.build(commit, inPeriod(9)); f.runs[compile.ID] != 2 {
+			t.Error("it took an entry that has left the trace")
+		}
+	})
+	t.Run("audits", func(t *testing.T) {
+		f, _ := warm(t)
+		audits := f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AuditShare = 0.1 }).Audits
+		if len(audits) < compiles/20 {
+			t.Errorf("it offered %d hits for audit", len(audits))
+		}
+	})
+	t.Run("check", func(t *testing.T) {
+		f, compile := warm(t)
+		if f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.Check = true }); f.runs[compile.ID] != 2 {
+			t.Error("a check took a hit")
+		}
+	})
+}
