@@ -186,10 +186,13 @@ func (c *Cluster) AwaitDown(t testing.TB, node *Node) {
 	Await(t, node.Name+" to be reported down", func() bool { return !w.Status().Node(node.Name).Up })
 }
 
-// Signal sends the node a signal.
+// Signal sends the node a signal. After SIGSTOP it returns once the node has stopped: the kernel gives the signal
+// to one thread, and the others run on until that one gets a processor.
 func (n *Node) Signal(t testing.TB, signal syscall.Signal) {
 	t.Helper()
-	Check(t, syscall.Kill(n.PID, signal))
+	if Check(t, syscall.Kill(n.PID, signal)); signal == syscall.SIGSTOP {
+		Await(t, n.Name+" to stop", func() bool { return hasStopped(n.PID) || !Alive(n.PID) })
+	}
 }
 
 // Kill crashes the node, and returns when it is gone.

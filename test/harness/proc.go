@@ -2,6 +2,7 @@ package harness
 
 import (
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -21,6 +22,16 @@ func Alive(pid int) bool {
 	const state, threads = 0, 17
 	fields := stat(pid)
 	return len(fields) > threads && (fields[state] != "Z" && fields[state] != "X" || fields[threads] > "1")
+}
+
+// hasStopped reports whether any thread of a process has. That one has told the others to.
+func hasStopped(pid int) bool {
+	threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task") // there are none once it has gone
+	return slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		id, _ := strconv.Atoi(thread.Name())
+		fields := stat(id)
+		return len(fields) > 0 && strings.EqualFold(fields[0], "T")
+	})
 }
 
 // descends reports whether pid is below ancestor.
