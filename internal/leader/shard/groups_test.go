@@ -142,3 +142,17 @@ func TestEachStepIsStatedOnceHoweverItIsAskedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedMemberIsNotWantedAgainAfterAnEviction(t *testing.T) {
+	h := newHost(t)
+	record, wants := h.begin("a", 1)
+	h.wanted()
+	failed := &step.Answer{ID: wants[0].ID, Failure: step.Fail(step.StepFailed, "no")}
+	h.Receive(h.stream, &Orders{Deliveries: []Delivery{{record.GetAcceptedIndex(), []*step.Answer{failed}}}})
+	h.started[0].Finish(evaluator.Result{}, errNoRoom)
+	(&world{e: h.started[1]}).WantGroups([]step.GroupWant{{Group: &step.Group{Wants: wants}, Mask: 1}})
+	news, _ := h.takeNews(h.started[1], evaluator.Progress{}, false)
+	if len(news.Members) != 1 || news.Members[0].Answer != failed || len(h.memory.groups) > 0 {
+		t.Fatalf("it heard %v, and waits for %d groups", news.Members, len(h.memory.groups))
+	}
+}
