@@ -112,3 +112,21 @@ func TestAnOwnerThatAloneCannotReachACellLosesItsBuilds(t *testing.T) {
 		h.expectAt(b, want)
 	}
 }
+
+func TestABusyLeaderRefusesBuildsOnceItsCellOrAllFollowersAreLate(t *testing.T) {
+	for name, late := range map[string]func(*term, *peer){
+		"":         func(*term, *peer) {},
+		"cell":     func(h *term, follower *peer) { follower.cut, h.peers[0].cut = true, true },
+		"follower": func(_ *term, follower *peer) { follower.lag += 200 },
+	} {
+		h, follower := busy(t)
+		h.rush(time.Second, func() {})
+		for i := range 40 {
+			h.submit(fmt.Sprint(i))
+		}
+		h.rush(4*time.Second, func() { late(h, follower) })
+		if refused := h.submit("one more") == nil; refused != (name != "") {
+			t.Errorf("with a late %q, refused is %v", name, refused)
+		}
+	}
+}

@@ -67,6 +67,7 @@ type connection struct {
 	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
 	caughtUp                  time.Duration
 	targetFacts, targetOrders uint64
+	lag                       time.Duration // that it last took to catch up, or has taken so far
 	gainedFacts, gainedOrders time.Duration // when it last told of more, or had reached that target
 
 	builds   map[shard.Handle]*Build
@@ -218,7 +219,9 @@ func (l *Leader) checkEvaluators() {
 		if !e.serves() {
 			continue
 		}
+		e.lag = max(e.lag, l.now-e.caughtUp)
 		if e.load.Applied >= e.targetFacts && e.load.Orders >= e.targetOrders {
+			e.lag = l.now - e.caughtUp
 			e.caughtUp, e.targetFacts, e.targetOrders = l.now, applied, e.sent
 		}
 		// The leader's own shard is starved only when the leader is, and then nothing is gained by moving it.

@@ -111,6 +111,7 @@ type Leader struct {
 
 	gate        *admission.Gate
 	lines       []float64                      // see noteLine
+	delays      []time.Duration                // see noteDelay
 	unsettled   []*submission                  // they wait for the builders' images
 	submissions map[uint64]*submission         // by proposal
 	pinning     map[uint64]func(state.Verdict) // likewise
@@ -156,6 +157,7 @@ func (l *Leader) Tick() {
 	l.checkEvaluators()
 	l.tryNext()
 	l.noteLine()
+	l.noteDelay()
 	l.tickDivision()
 	l.checkHosts()
 }

@@ -34,6 +34,17 @@ func (l *Leader) noteLine() {
 	l.lines = l.lines[max(len(l.lines)-lineTicks, 0):]
 }
 
+// noteDelay tells the gate how long work has had to wait in three quarters of the last ticks: for the slowest cell, or
+// for the copy of the ledger that the best-placed evaluator goes by. Only a busy leader can put that down to its load.
+func (l *Leader) noteDelay() {
+	delay := l.least(func(e *Evaluator) float64 { return float64(max(e.load.CellWait, e.lag-2*TickInterval)) })
+	if !l.IsBusy() {
+		delay = 0
+	}
+	l.delays = append(l.delays[max(len(l.delays)-lineTicks+1, 0):], time.Duration(delay))
+	l.gate.NoteDelay(TickInterval, slices.Sorted(slices.Values(l.delays))[len(l.delays)/4])
+}
+
 // least measures the evaluator that is best off, since that one would get the next build.
 func (l *Leader) least(measure func(*Evaluator) float64) (least float64) {
 	first := true

@@ -29,6 +29,7 @@ type cellStreams struct {
 	restated uint64 // the number of the orders by which it last was
 	probing  bool   // the cells owe a reply
 	probed   time.Duration
+	waited   time.Duration // for the last reply
 }
 
 type cellStream struct {
@@ -77,7 +78,7 @@ func (s *ShardOwner) dial() {
 	}
 	if !s.cells.probing {
 		s.cells.probing, s.cells.probed = true, s.owner.now
-		s.owner.WhenTaken(func() { s.cells.probing = false })
+		s.owner.WhenTaken(func() { s.cells.probing, s.cells.waited = false, s.owner.now-s.cells.probed })
 	}
 }
 
@@ -87,12 +88,12 @@ func (s *ShardOwner) tickCells() {
 	}
 }
 
-// cellWait returns for how long the slowest cell has owed a reply.
+// cellWait returns how long the slowest cell took over its last reply, or has taken over the next.
 func (s *ShardOwner) cellWait() time.Duration {
 	if !s.cells.probing {
-		return 0
+		return s.cells.waited
 	}
-	return s.owner.now - s.cells.probed
+	return max(s.cells.waited, s.owner.now-s.cells.probed)
 }
 
 func (s *ShardOwner) numberOf(stream CellStream) int {

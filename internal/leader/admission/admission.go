@@ -57,6 +57,7 @@ type Refusal struct {
 type Gate struct {
 	limit      int
 	total      int
+	window     window
 	unfinished map[string]int
 	tickets    map[string]ticket // by build
 	lastLeft   time.Time
@@ -100,7 +101,7 @@ func (g *Gate) Check(applicant Applicant, pressure Pressure, now time.Time) *Ref
 	ahead := g.ahead(t, now, true)
 	// It is as if the refused builds had been in line, up to a bound that keeps the real line short.
 	pressure.Turn += time.Duration(ahead)*pressure.PerTurn - min(now.Sub(t.since), maxTurn)
-	if g.total+ahead >= g.limit {
+	if places, _ := g.places(); g.total+ahead >= places {
 		ahead = g.ahead(t, now, false)
 	}
 	refusal := g.judge(applicant, ahead, pressure)
@@ -118,7 +119,10 @@ func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal
 	if floods {
 		limit = heavyShare
 	}
+	places, full := g.places()
 	switch {
+	case full && float64(g.total+ahead) >= limit*float64(places):
+		return refuse("the schedulers carry all the builds that they can", g.gap*time.Duration(1+ahead))
 	case g.total+ahead >= g.limit:
 		return refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
 	case max(pressure.Memory, float64(g.total)/MaxUnfinished) >= limit:

@@ -1,0 +1,60 @@
+# Owners beside the shards
+
+**Outcome.** Each stream from the leader to a shard has an owner in it, on the shard's scheduler. Wants, answers, events and timings no longer touch the leader's loop. Cells push what has changed, so watching asks them nothing. A busy leader evaluates nothing. A successful build's client no longer lists its steps for `--events`.
+
+## The problem
+
+A Day of stand-ins at 10 builds a second had an added p99 of 2.9 s, and a step cost the leader 491 µs. Its profile had three causes that were no part of dispatch:
+
+| | of the leader's CPU |
+| --- | --- |
+| It evaluated 83 of 217 builds, since a follower that lagged by 0.3 s counted as worse than a full leader. | 11% |
+| Each client with `--events` listed all 40,000 steps at its end, which evaluates the build again. | 10% |
+| Each such client walked its build's running steps ten times a second. | 6%, and more in the cell |
+
+## Where the owner stands
+
+| option | verdict |
+| --- | --- |
+| The shard talks to the cells itself | The leader would need a second path for shards of 0.9, whose wants still come to it. |
+| One owner for each scheduler, which outlasts leaders | Timings would survive a failover. But it must follow the ledger by itself, and agree with two leaders at once. |
+| **One owner in each stream, as a hop between the leader and the shard** | Chosen. The leader has one path, and never sees a want. For a shard of 0.9, that hop simply runs in the leader's process. It ends with the stream, and so needs no cleaning up. |
+
+I first chose the place by the cluster's protocol, and ended all streams when that rose. But every new cluster raises its protocol just after it starts, so its first builds moved, as the simulator showed at once. Now the leader calls `Own`, which 0.9 lacks.
+
+**Clients stay with the leader.** The plan was to send them to the owner. But a client can rely only on reaching the leader, and only the leader may tell it of the end. So the owner encodes batches of events, and the leader passes the bytes on unread. Progress needs no call at all, since it is part of each build's status.
+
+## Rules that the hop needed
+
+- **An answer does not wait for the owner's copy of the ledger.** The shard already copes with that, and a follower's lag would otherwise be added to every hop. Only an empty answer waits, and for the leader's orders: it may mean that the build has a new image.
+- **After a stream to a cell is lost, the shard restates its wants,** once every cell has been heard. Until a report shows that it has that order, no cell hears that a build rests. It restates to all cells, since the owner cannot tell a repeated want from a new one.
+- **An owner asks every cell for a reply in each tick.** One that alone gets none loses its builds. Admission goes by the same wait.
+- **The leader hears of statuses once in a tick,** and at once of a result, a failure, a first want or a first rest.
+
+A build that moves leaves its timings behind. Its failures stay with the leader, and the ledger has any that were lost on the way.
+
+## What a watcher costs
+
+A cell keeps each build's count of running steps anyway. It finds those that are storing by one walk in each tick, over the few steps that are. That is less than a second count in every waiter would cost. Starts are noted only for builds that somebody follows. So a loop does one comparison for each build in each tick, and one append for each start. I did not time a watcher by itself.
+
+## The end of `--events`
+
+The client listed the steps because some that count as run never make an event: they ran for another build after this one was accepted, but before it came to them. Comparing counts would not do, since a hit that is run again has an event and does not count. So the evaluator gives the list of what ran. The owner adds an event for each that has had none, and the last message says that nothing is missing. Any other ending still lists the steps.
+
+## The spill
+
+A leader is busy for 10 s after a second with 2,000 facts. It then takes no build while any follower answers. A follower that lags keeps its builds as long as its ledger and its orders both move. I first gave that a limit of 5 s. But an overloaded follower passes any limit, and a deaf one should not get that long.
+
+## What it gained
+
+A Day of stand-ins at 10 builds a second, with three cells in the leader's process, durations × 0.3 and 320 builds. Three schedulers had 8, 7 and 7 cores of a quiet machine of 32. Three alternating runs of 0506a344 and 06910e1a, all of which passed their gates. These changes were measured only together.
+
+| | before | after |
+| --- | --- | --- |
+| added p50, s | 0.73, 0.41, 0.45 | 0.18, 0.16, 0.16 |
+| added p99, s | 2.04, 1.39, 1.64 | 0.38, 0.36, 0.42 |
+| the leader's process, µs a step | 529, 479, 502 | 391, 374, 365 |
+| the leader's loop, µs a step | 14, 13, 14 | 2, 1, 1 |
+| each cell's loop, µs for each of the farm's steps | 34 to 42 | 30 to 35 |
+| an owner's loop on a follower, likewise | | 5 to 6 |
+| evaluations that the leader took, of about 157 | 48, 66, 56 | 0, 0, 0 |
