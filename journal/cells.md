@@ -105,13 +105,11 @@ Three lines of work can go on side by side. Each owns the files in its list. Pat
 
 ### A. Owners serve their clients
 
-Files: `owner` but for `wants.go`; `cell/owners.go` and `cell/questions.go`; `cell/message/aboutbuilds.go`; `leader/{assign,build,evaluators,guesses,waits,watch}.go`; `leader/shard/{protocol,session,shard,wire}.go`; `scheduler/{actions,build,builds,evaluate,evaluators,events,logs,outcome,timeline,waits,watch}.go`; `test/sim/{evaluation,users}.go`.
+Done: see [Owners beside the shards](owners.md). Still open:
 
-1. Stop the spill: a busy leader evaluates nothing, and lag moves a build only to a scheduler that has time. It is all in `leader/assign.go` and `leader/evaluators.go`.
-2. Have the cell push what changed, for builds that are watched: steps that started, began to store, or stopped. Then `Counts` and `Steps` are no longer asked ten times a second, and nothing walks a build's running steps.
-3. Give `Requests` and `Answers` a wire form and a stream. `shard.Encoder` already sends a shared task once, and `Orders.Wire` a shared answer. **Land this early, since step B5 needs it.** An answer's `Run` and `Refuge` have no wire form yet.
-4. From protocol 10 on, run an `Owner` beside each shard, and have the shard restate its wants to one cell when that stream is new. Today a new epoch makes the leader hang up on all evaluators, which is right but may move builds. The leader's own `Owner` stays for shards of 0.9.
-5. Send a build's watchers and questions to its owner. The leader forwards for old clients. A build that moves leaves its timings behind, as a failover does now. `Leader.fail` and `Leader.assign` read a build's failures, and must then get them from the ledger.
+1. An owner ends with its stream to the leader. So a failover makes every shard restate all its wants, even to cells that live on, and loses the builds' timings.
+2. A shard restates to all cells when one has a new epoch.
+3. Questions that evaluate a build, such as `steps` and `why`, still do that on the leader. Bazel's actions have their owner there too.
 
 ### B. Several cells
 
@@ -121,7 +119,6 @@ Files: `owner` but for `wants.go`; `cell/owners.go` and `cell/questions.go`; `ce
 2. The leader decodes each fact of a cell on another scheduler, adds the times, and encodes it again. A cell could send finished bytes.
 3. A division ends every cell's epoch, also where only one command is spread. Ending only the cells whose routes change would shorten the pause.
 4. These still look at one cell alone:
-   - `BuildReply.Chain` is the longest chain within a cell, so the metric of added wait reads too high. The owner should sum the chain from the answers' runs.
    - A rerun against another identity's entry ends that identity's task only in its own cell.
    - Guesses borrow no builder, and `LinkIsAtFault` compares a builder only with those of its cell.
    - The part of the slots that a lower priority keeps is at least one in each cell.

@@ -101,7 +101,7 @@ func (c *Cell) retire(id string) {
 		return
 	}
 	c.builds.accounts[id] = account{ended: c.now, BuildReply: message.BuildReply{
-		Steps: c.dispatcher.OnBuilders(id), Timing: proto.CloneOf(c.dispatcher.Timing(id)), Chain: c.dispatcher.Chain(id),
+		Steps: c.dispatcher.OnBuilders(id), Timing: proto.CloneOf(c.dispatcher.Timing(id)),
 	}}
 	if g := groupOf(b.record); c.builds.latest[g] == b {
 		delete(c.builds.latest, g)

@@ -36,6 +36,5 @@ func (t *term) logEnd(b *leader.Build) {
 			"stage", sum(builders.GetStage()), "run", sum(builders.GetRun()),
 			"seal", sum(builders.GetSeal()), "store", sum(builders.GetStore()),
 			"commit", commit, "evaluator", evaluator)
-		t.tallies.waited(result, took-account.Chain)
 	})
 }

@@ -159,6 +159,7 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 		}
 		timings, err := h.timings(ctx, name, b)
 		kept.Notable, kept.OtherRuns = usage.Condense(record, timings.GetSpans())
+		kept.Chain = timeline.Chain(timings.GetSpans())
 		data, unencoded := timeline.Encode(timings)
 		// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.
 		useful := len(timings.GetSpans()) > 0 || timings.GetWhole() && record.GetResult().GetProgress().GetRan() > 0

@@ -43,30 +43,35 @@ func (t *term) spansOf(ctx context.Context, b *leader.Build) (timings *wire.Stor
 // keepTimings is for the loop, at a build's end.
 func (t *term) keepTimings(ended *leader.Build) {
 	record := ended.Record
-	id := record.GetId()
+	id, took := record.GetId(), time.Since(ended.Began)
 	t.unstored[record.GetAcceptedIndex()] = ended
 	time.AfterFunc(timingsDelay, func() {
 		defer t.post(func() { delete(t.unstored, record.GetAcceptedIndex()) })
 		ctx, cancel := context.WithTimeout(t.ctx, timingsPatience)
 		defer cancel()
-		if err := t.storeTimings(ctx, record, ended); err != nil && t.ctx.Err() == nil {
+		if err := t.storeTimings(ctx, record, ended, took); err != nil && t.ctx.Err() == nil {
 			slog.Warn("could not store a build's timings", "build", id, "error", err)
 		}
 	})
 }
 
-func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *leader.Build) error {
+func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *leader.Build, took time.Duration) error {
 	id := record.GetId()
 	var kept *wire.KeptTimings
+	var whole bool // or else the runs from before a move would count as added wait
 	err := t.atOwner(ctx, ended, func(ctx context.Context, at owners, name *wire.OwnedBuild) (err error) {
 		name.Record = &wire.Build{
 			Accepted: record.GetAccepted(), Finished: record.GetFinished(),
 			Result: &wire.BuildResult{Progress: record.GetResult().GetProgress()},
 		}
+		whole = name.GetSole() || ended.Inherited
 		kept, err = at.keepTimings(ctx, name)
 		return err
 	})
 	t.usage.Ended(time.Now(), record, kept.GetNotable(), kept.GetOtherRuns()...)
+	if err == nil && whole {
+		t.tallies.waited(record.GetResult(), took-wire.Micros(kept.GetChain()))
+	}
 	switch {
 	case err != nil && !errors.Is(err, errNotOwned):
 		return err

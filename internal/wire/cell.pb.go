@@ -1215,7 +1215,6 @@ type CellReply struct {
 	Steps         []*RunningStep         `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	Obstacles     []*Wait                `protobuf:"bytes,5,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
 	Timing        *Timing                `protobuf:"bytes,6,opt,name=timing,proto3" json:"timing,omitempty"`
-	Chain         int64                  `protobuf:"varint,7,opt,name=chain,proto3" json:"chain,omitempty"` // microseconds
 	Builder       string                 `protobuf:"bytes,8,opt,name=builder,proto3" json:"builder,omitempty"`
 	Lease         *LeaseName             `protobuf:"bytes,9,opt,name=lease,proto3" json:"lease,omitempty"`
 	Excerpt       *LogExcerpt            `protobuf:"bytes,10,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
@@ -1293,13 +1292,6 @@ func (x *CellReply) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
-}
-
-func (x *CellReply) GetChain() int64 {
-	if x != nil {
-		return x.Chain
-	}
-	return 0
 }
 
 func (x *CellReply) GetBuilder() string {
@@ -1508,15 +1500,14 @@ const file_cell_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\x03R\arunning\x12\x18\n" +
 	"\astoring\x18\x03 \x01(\x03R\astoring\x12\x16\n" +
-	"\x06starts\x18\x04 \x03(\rR\x06starts\"\xec\x02\n" +
+	"\x06starts\x18\x04 \x03(\rR\x06starts\"\xd6\x02\n" +
 	"\tCellReply\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\x03R\arunning\x12\x18\n" +
 	"\astoring\x18\x03 \x01(\x03R\astoring\x12,\n" +
 	"\x05steps\x18\x04 \x03(\v2\x16.quarry.v1.RunningStepR\x05steps\x12-\n" +
 	"\tobstacles\x18\x05 \x03(\v2\x0f.quarry.v1.WaitR\tobstacles\x12)\n" +
-	"\x06timing\x18\x06 \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12\x14\n" +
-	"\x05chain\x18\a \x01(\x03R\x05chain\x12\x18\n" +
+	"\x06timing\x18\x06 \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12\x18\n" +
 	"\abuilder\x18\b \x01(\tR\abuilder\x12*\n" +
 	"\x05lease\x18\t \x01(\v2\x14.quarry.v1.LeaseNameR\x05lease\x12/\n" +
 	"\aexcerpt\x18\n" +

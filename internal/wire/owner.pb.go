@@ -209,6 +209,7 @@ type KeptTimings struct {
 	// For the farm's usage: the steps that failed, were flaky or were the slowest, and a number for each other run.
 	Notable       []*Span  `protobuf:"bytes,3,rep,name=notable,proto3" json:"notable,omitempty"`
 	OtherRuns     []uint64 `protobuf:"fixed64,4,rep,packed,name=other_runs,json=otherRuns,proto3" json:"other_runs,omitempty"`
+	Chain         int64    `protobuf:"varint,5,opt,name=chain,proto3" json:"chain,omitempty"` // microseconds: see timeline.Chain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +272,13 @@ func (x *KeptTimings) GetOtherRuns() []uint64 {
 	return nil
 }
 
+func (x *KeptTimings) GetChain() int64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
 var File_owner_proto protoreflect.FileDescriptor
 
 const file_owner_proto_rawDesc = "" +
@@ -288,13 +296,14 @@ const file_owner_proto_rawDesc = "" +
 	"\x0eFollowedEvents\x12\x16\n" +
 	"\x06update\x18\x01 \x01(\fR\x06update\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x9d\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xb3\x01\n" +
 	"\vKeptTimings\x12*\n" +
 	"\btimeline\x18\x01 \x01(\v2\x0e.quarry.v1.RefR\btimeline\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12)\n" +
 	"\anotable\x18\x03 \x03(\v2\x0f.quarry.v1.SpanR\anotable\x12\x1d\n" +
 	"\n" +
-	"other_runs\x18\x04 \x03(\x06R\totherRuns2\xbb\x01\n" +
+	"other_runs\x18\x04 \x03(\x06R\totherRuns\x12\x14\n" +
+	"\x05chain\x18\x05 \x01(\x03R\x05chain2\xbb\x01\n" +
 	"\x06Owners\x12?\n" +
 	"\x06Follow\x12\x18.quarry.v1.FollowRequest\x1a\x19.quarry.v1.FollowedEvents0\x01\x122\n" +
 	"\x05Spans\x12\x15.quarry.v1.OwnedBuild\x1a\x10.quarry.v1.Piece0\x01\x12<\n" +

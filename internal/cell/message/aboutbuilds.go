@@ -1,8 +1,6 @@
 package message
 
 import (
-	"time"
-
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -37,7 +35,7 @@ const (
 	Steps
 	// Obstacles asks for those and Obstacles.
 	Obstacles
-	// Account asks for the Steps, Timing and Chain with which a build has just ended.
+	// Account asks for the Steps and Timing with which a build has just ended.
 	Account
 	// Location asks for the Builder and Lease of a step that is running.
 	Location
@@ -52,19 +50,18 @@ type BuildReply struct {
 	Steps     []Running // those steps; each cell's oldest first
 	Obstacles []*wire.Wait
 
-	Timing *wire.Timing  // where builders spent their time on the steps that ran at its turn
-	Chain  time.Duration // the longest sum of run times over steps of which each was wanted after the last had ended
+	Timing *wire.Timing // where builders spent their time on the steps that ran at its turn
 
 	Builder string
 	Lease   *wire.LeaseName
 	Excerpt *wire.LogExcerpt
 }
 
-// Add takes in another cell's reply to the same question. A chain that crosses cells counts only in part.
+// Add takes in another cell's reply to the same question.
 func (r *BuildReply) Add(other BuildReply) {
 	r.Running, r.Storing = r.Running+other.Running, r.Storing+other.Storing
 	r.Steps, r.Obstacles = append(r.Steps, other.Steps...), append(r.Obstacles, other.Obstacles...)
-	if r.Chain = max(r.Chain, other.Chain); r.Timing == nil {
+	if r.Timing == nil {
 		r.Timing = other.Timing
 	} else if other.Timing != nil {
 		r.Timing.Add(other.Timing)

@@ -146,7 +146,7 @@ func FromReply(numbered Numbered[BuildReply]) *wire.CellReply {
 	r := numbered.Body
 	reply := &wire.CellReply{
 		Serial: numbered.Serial, Running: int64(r.Running), Storing: int64(r.Storing), Obstacles: r.Obstacles,
-		Timing: r.Timing, Chain: r.Chain.Microseconds(), Builder: r.Builder, Lease: r.Lease, Excerpt: r.Excerpt,
+		Timing: r.Timing, Builder: r.Builder, Lease: r.Lease, Excerpt: r.Excerpt,
 	}
 	for _, s := range r.Steps {
 		reply.Steps = append(reply.Steps, &wire.RunningStep{
@@ -160,7 +160,7 @@ func FromReply(numbered Numbered[BuildReply]) *wire.CellReply {
 func ToReply(r *wire.CellReply) Numbered[BuildReply] {
 	reply := BuildReply{
 		Running: int(r.GetRunning()), Storing: int(r.GetStoring()), Obstacles: r.GetObstacles(), Timing: r.GetTiming(),
-		Chain: wire.Micros(r.GetChain()), Builder: r.GetBuilder(), Lease: r.GetLease(), Excerpt: r.GetExcerpt(),
+		Builder: r.GetBuilder(), Lease: r.GetLease(), Excerpt: r.GetExcerpt(),
 	}
 	for _, s := range r.GetSteps() {
 		running := Running{ID: wire.ToDigest(s.GetId()), Name: string(s.GetName()), Storing: s.GetStoring(), Overdue: s.GetOverdue()}

@@ -1,6 +1,12 @@
 package timeline
 
-import "github.com/quarrylabs/quarry/internal/wire"
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
 
 // A Phase is a part of the wait for a step.
 type Phase int
@@ -75,4 +81,23 @@ func CriticalPath(build *wire.BuildTimeline) (legs []Leg, total Phases) {
 	}
 	total[Evaluate] += max(build.GetNow()-reached, 0)
 	return legs, total
+}
+
+// Chain returns the longest sum of run times, in microseconds, over steps of which each was wanted after the one before
+// had ended. That is the build's critical path, or somewhat more, and takes no evaluation.
+func Chain(spans []*wire.Span) int64 {
+	type run struct{ wanted, ended, took int64 }
+	runs := make([]run, 0, len(spans))
+	for _, span := range spans {
+		if took := span.GetTiming().GetRun(); took > 0 {
+			runs = append(runs, run{span.GetWanted(), span.GetEnded(), took})
+		}
+	}
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.ended, b.ended) })
+	longest := make([]int64, len(runs)+1) // among so many of the first
+	for i, r := range runs {
+		before := sort.Search(i, func(j int) bool { return runs[j].ended > r.wanted })
+		longest[i+1] = max(longest[i], longest[before]+r.took)
+	}
+	return longest[len(runs)]
 }
