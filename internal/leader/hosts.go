@@ -16,6 +16,8 @@ import (
 const (
 	// hostPatience is the silence of a cell, or the lag of its ledger, after which it is replaced.
 	hostPatience = 2 * time.Second
+	// pausePatience is that silence, if nothing else in its host's process speaks either. It is what a leader gets.
+	pausePatience = 700 * time.Millisecond
 	// cutPatience is how long a cell may lack a stream to another, or a scheduler or the cache that the leader has.
 	cutPatience = 3 * time.Second
 	// A scheduler that has lost a cell gets none for a time, which doubles while it loses more.
@@ -52,11 +54,15 @@ func (l *Leader) hosts() []string {
 	return slices.DeleteFunc(l.config.Hosts(), func(name string) bool { return l.now < l.bars[name].until })
 }
 
+func (l *Leader) isSilent(name string) bool {
+	return l.config.IsSilent != nil && l.config.IsSilent(name)
+}
+
 func (l *Leader) chooseHost(number int) string {
 	if l.config.HostFor != nil {
 		return l.config.HostFor(number)
 	}
-	hosts := l.hosts()
+	hosts := slices.DeleteFunc(l.hosts(), l.isSilent) // such as the last leader, which has no cell yet
 	if len(l.cells.all) == 1 || l.now < l.cells.all[number].homeUntil {
 		return l.config.Name
 	} else if len(hosts) < enoughHosts {
@@ -123,7 +129,7 @@ func (l *Leader) checkHosts() {
 			c.cutFor = 0
 		}
 		switch {
-		case l.now-c.heard > hostPatience:
+		case l.now-c.heard > hostPatience, l.now-c.heard >= pausePatience && l.isSilent(c.Host):
 			l.blameHost(number, "it is silent")
 		case l.now-c.caughtUp > hostPatience:
 			l.blameHost(number, "its copy of the ledger lags")

@@ -75,6 +75,8 @@ type Config struct {
 	Cells int
 	// Hosts, if set, returns a new list of the other schedulers that are fit to host cells.
 	Hosts func() []string
+	// IsSilent, if set, reports whether another scheduler's process has said nothing for half a second.
+	IsSilent func(name string) bool
 	// HostFor, if set, names the scheduler of each epoch in the leader's place. The simulator uses it.
 	HostFor func(cell int) string
 	// AtWork, if set, hears of each build whose news the leader is about to take.

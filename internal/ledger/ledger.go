@@ -351,3 +351,9 @@ func (l *Ledger) State() *State { return l.replica.State() }
 
 // Stopwatch reads the ledger's stopwatch.
 func (l *Ledger) Stopwatch() *wire.StopwatchReading { return l.replica.Stopwatch() }
+
+// IsSilent reports whether another scheduler's process has said nothing for half a second.
+func (l *Ledger) IsSilent(name string) bool {
+	speaks := func(peer transport.Peer) bool { return peer.Name == name && peer.Prompt }
+	return !slices.ContainsFunc(l.transport.Peers(), speaks)
+}

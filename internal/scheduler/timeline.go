@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
@@ -73,7 +75,9 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *lead
 		t.tallies.waited(record.GetResult(), took-wire.Micros(kept.GetChain()))
 	}
 	switch {
-	case err != nil && !errors.Is(err, errNotOwned):
+	case status.Code(err) == codes.Unavailable, status.Code(err) == codes.Canceled: // they are lost with their owner
+		return nil
+	case err != nil:
 		return err
 	case kept.GetTrouble() != "":
 		return errors.New(kept.GetTrouble())

@@ -30,6 +30,8 @@ const (
 	pulseInterval = 150 * time.Millisecond
 	maxStall      = 3 * time.Second
 	upInterval    = 900 * time.Millisecond
+	// quietInterval is three pulses, and less than the silence after which a leader is replaced.
+	quietInterval = 500 * time.Millisecond
 
 	// Behind a narrow link, a peer is up for narrowUpInterval, and a witness has one call at a time, with a pause.
 	narrowUpInterval   = 5 * time.Second
@@ -168,6 +170,7 @@ func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 type Peer struct {
 	cluster.Member
 	Up, Synced bool
+	Prompt     bool // it has been heard within half a second
 	Stuck      bool // entries do not get through to it
 	Fitness    *wire.Fitness
 	RoundTrip  time.Duration // the network's part
@@ -184,6 +187,7 @@ func (t *Transport) Peers() []Peer {
 		peers[i].Member = member
 		if k := routes.byID[member.ID]; k != nil && within(&k.heard, silence) {
 			peers[i] = Peer{Member: member, Up: true, Synced: k.synced.Load(), Stuck: k.stuck(), Fitness: k.fitness.Load(), RoundTrip: k.prompt.path.RoundTrip()}
+			peers[i].Prompt = within(&k.heard, quietInterval)
 		}
 	}
 	return peers
