@@ -46,7 +46,7 @@ func (l *Leader) IsBusy() bool { return l.now < l.workload.busyUntil }
 // isSpared reports whether an evaluator is that of a busy leader, and there is another that can take builds.
 func (l *Leader) isSpared(e *Evaluator) bool {
 	return e.own && l.IsBusy() && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
-		return !other.own && other.serves() && l.now-other.heard < maxTrouble && !l.isBlind(other) && !l.isCut(other)
+		return !other.own && other.serves() && l.isOnlyLate(other)
 	})
 }
 

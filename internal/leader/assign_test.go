@@ -130,3 +130,14 @@ func TestABusyLeaderRefusesBuildsOnceItsCellOrAllFollowersAreLate(t *testing.T) 
 		}
 	}
 }
+
+func TestAnOverloadedFollowerKeepsItsBuildsForSecondsWhileItsProcessSpeaks(t *testing.T) {
+	h, follower := busy(t)
+	b := h.submit("third")
+	h.rush(time.Second, func() {})
+	h.pulses, follower.cut, h.peers = true, true, h.peers[:1]
+	h.rush(2*time.Second, func() {})
+	h.expectAt(b, "follower")
+	h.rush(time.Second, func() {})
+	h.expectAt(b, "own")
+}

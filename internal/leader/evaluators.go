@@ -22,6 +22,9 @@ const (
 	maxTrouble = 700 * time.Millisecond
 	// troublePerWant adds what it would take another to state the same wants. A storm starves all alike, and moving it only adds work.
 	troublePerWant = 2 * time.Microsecond
+	// maxOverload is how long one may get nowhere under a busy leader, while its process still speaks to the ledger.
+	// Short of processors, it seems silent, blind or cut off for seconds at a time.
+	maxOverload = 2500 * time.Millisecond
 	// cutAfter is the silence of a cell from which an evaluator is in trouble, unless all share that.
 	cutAfter = time.Second
 	// forgiveness is how many times longer it takes to forgive trouble than to get into it.
@@ -69,6 +72,7 @@ type connection struct {
 	targetFacts, targetOrders uint64
 	lag                       time.Duration // that it last took to catch up, or has taken so far
 	gainedFacts, gainedOrders time.Duration // when it last told of more, or had reached that target
+	reached                   time.Duration // when it last reached the cells and the cache nodes as well as others do
 
 	builds   map[shard.Handle]*Build
 	starting int // builds that have not yet come to rest
@@ -160,7 +164,7 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 		e.gainedOrders = l.now
 	}
 	if e.load, e.heard = report.Load, l.now; !e.greeted {
-		e.greeted, e.caughtUp = true, l.now
+		e.greeted, e.caughtUp, e.reached = true, l.now, l.now
 		l.hearDeaths(e, report.Deaths)
 		l.adopt(e, report.Holding)
 	}
@@ -205,8 +209,8 @@ func (l *Leader) isBlind(e *Evaluator) bool {
 
 // isCut reports whether some cell has long been silent to an evaluator's owner, and none has to another's.
 func (l *Leader) isCut(e *Evaluator) bool {
-	return e.load.CellWait >= cutAfter && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
-		return other.serves() && l.now-other.heard < troubleAfter && other.load.CellWait < troubleAfter
+	return e.load.CellSilence >= cutAfter && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
+		return other.serves() && l.now-other.heard < troubleAfter && other.load.CellSilence < troubleAfter
 	})
 }
 
@@ -226,7 +230,10 @@ func (l *Leader) checkEvaluators() {
 		}
 		// The leader's own shard is starved only when the leader is, and then nothing is gained by moving it.
 		behind := !e.own && (l.now-e.heard >= troubleAfter || l.now-e.caughtUp > troubleAfter)
-		if !behind && !l.isBlind(e) && !l.isCut(e) {
+		if !l.isBlind(e) && !l.isCut(e) {
+			e.reached = l.now
+		}
+		if !behind && e.reached == l.now {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
 		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() &&
 			len(e.builds) > 0 && !l.isOnlyLate(e) {
@@ -252,7 +259,11 @@ func (l *Leader) checkEvaluators() {
 // isOnlyLate reports whether an evaluator lags behind a busy leader, but does get on. Most likely it is busy too, and
 // so are the others. Its builds would have to be evaluated again, and would make the next one lag.
 func (l *Leader) isOnlyLate(e *Evaluator) bool {
-	return l.IsBusy() && l.now-min(e.gainedFacts, e.gainedOrders) < maxTrouble && !l.isBlind(e) && !l.isCut(e)
+	limit := maxTrouble
+	if l.config.IsSilent != nil && !l.config.IsSilent(e.name) {
+		limit = maxOverload
+	}
+	return l.IsBusy() && l.now-min(e.gainedFacts, e.gainedOrders, e.reached) < limit
 }
 
 func (e *Evaluator) patience() time.Duration {

@@ -34,6 +34,7 @@ type term struct {
 	members  cluster.Members
 	caches   *leader.CacheWatch
 	elapsed  time.Duration
+	pulses   bool // the other schedulers' processes speak
 	begun    []leader.Appointment
 	starting func() // if set, hears of each epoch
 	cell     *cell.Cell
@@ -45,7 +46,7 @@ func newTerm(t *testing.T, ledger *state.State) *term {
 	h.caches = leader.NewCacheWatch(func() cluster.Members { return h.members }, func() {})
 	h.Leader = leader.New(leader.Config{
 		Name: "own", Term: 1, Ledger: ledger, StepsBytes: 1 << 30,
-		Caches: h.caches,
+		Caches: h.caches, IsSilent: func(string) bool { return !h.pulses },
 	}, h)
 	h.Resume()
 	h.Appoint(h.startCell)

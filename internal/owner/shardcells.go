@@ -34,8 +34,9 @@ type cellStreams struct {
 
 type cellStream struct {
 	post   message.Post
-	stream CellStream // nil between streams
-	heard  bool
+	stream CellStream    // nil between streams
+	heard  bool          // on that stream
+	spoke  time.Duration // when the cell last did, on any
 }
 
 // hasStated takes the number of orders that the shard had when it made a Report.
@@ -96,6 +97,13 @@ func (s *ShardOwner) cellWait() time.Duration {
 	return max(s.cells.waited, s.owner.now-s.cells.probed)
 }
 
+func (s *ShardOwner) cellSilence() (longest time.Duration) {
+	for _, c := range s.cells.all {
+		longest = max(longest, s.owner.now-c.spoke)
+	}
+	return min(longest, s.cellWait())
+}
+
 func (s *ShardOwner) numberOf(stream CellStream) int {
 	return slices.IndexFunc(s.cells.all, func(c cellStream) bool { return c.stream == stream })
 }
@@ -113,7 +121,8 @@ func (s *ShardOwner) HearCell(from CellStream, answers *message.Answers) {
 	if number < 0 {
 		return
 	}
-	s.cells.all[number].heard, s.toShard.applied = true, max(s.toShard.applied, answers.Applied)
+	c := &s.cells.all[number]
+	c.heard, c.spoke, s.toShard.applied = true, s.owner.now, max(s.toShard.applied, answers.Applied)
 	hasEmpty := func(d message.Delivery) bool { return slices.ContainsFunc(d.Answers, isEmpty) }
 	if !slices.ContainsFunc(answers.Deliveries, hasEmpty) {
 		atOnce := *answers

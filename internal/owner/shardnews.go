@@ -91,7 +91,7 @@ func (s *ShardOwner) flushLeader() {
 	if report == nil {
 		report = new(n.last)
 	}
-	report.Load.CellWait = s.cellWait()
+	report.Load.CellWait, report.Load.CellSilence = s.cellWait(), s.cellSilence()
 	for _, b := range n.changed {
 		if update := b.update; update != nil {
 			if b.update = nil; b.status != nil {

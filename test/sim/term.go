@@ -49,6 +49,7 @@ func startTerm(l *schedulerLife, number uint64) *term {
 		Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
 		BusyFacts:  busyFacts,
 		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30), Cells: l.cluster.cells, Hosts: t.hosts,
+		IsSilent: t.isSilent,
 	}
 	if l.cluster.cells == 0 || l.cluster.cellHost != nil {
 		config.HostFor = t.hostFor
@@ -72,6 +73,12 @@ func startTerm(l *schedulerLife, number uint64) *term {
 		return !t.ended
 	})
 	return t
+}
+
+// isSilent goes by the stream to a scheduler's shard, which stands in for the ledger's pulses.
+func (t *term) isSilent(name string) bool {
+	stream := t.employed[name]
+	return stream != nil && t.age-stream.heard > 500*time.Millisecond
 }
 
 func (t *term) Now() time.Time        { return t.Wall() }

@@ -96,7 +96,8 @@ type Load struct {
 	Memory     float64 // the part of its budget that it could not free
 	DeadCaches int     // cache nodes that do not answer it
 	// CellWait is how long the slowest cell has kept the owner waiting for a reply.
-	CellWait time.Duration
+	// CellSilence is for how much of that some cell has sent it nothing at all.
+	CellWait, CellSilence time.Duration
 }
 
 // An Update is the news of one build.

@@ -433,7 +433,7 @@ var bugs = []bug{
 	},
 	{
 		"owners: one that keeps its builds though it cannot reach a cell", "internal/leader/evaluators.go",
-		"return e.load.CellWait >= cutAfter &&", "return false &&",
+		"return e.load.CellSilence >= cutAfter &&", "return false &&",
 		"TestBuildsLeaveAnOwnerThatIsCutFromACell",
 	},
 	{
@@ -443,7 +443,7 @@ var bugs = []bug{
 	},
 	{
 		"owners: a deaf one that keeps its builds while the leader is busy", "internal/leader/evaluators.go",
-		"l.now-min(e.gainedFacts, e.gainedOrders) < maxTrouble && ", "",
+		" && l.now-min(e.gainedFacts, e.gainedOrders, e.reached) < limit", " && limit > 0",
 		"TestBuildsLeaveADeadFollowerOfABusyLeader",
 	},
 	{
