@@ -47,7 +47,8 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note, BatchRetention: batchRetention, Cells: s.config.Cells, Hosts: s.cellHosts, IsSilent: s.ledger.IsSilent,
+		AtWork: s.box.Note, BatchRetention: batchRetention, Cells: s.config.Cells, Hosts: s.cellHosts,
+		IsSilent: s.ledger.IsSilent,
 	}, t)
 	t.post(t.leader.Resume)
 	t.leader.Appoint(t.startCell)

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"cmp"
+
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -61,9 +63,8 @@ type BuildReply struct {
 func (r *BuildReply) Add(other BuildReply) {
 	r.Running, r.Storing = r.Running+other.Running, r.Storing+other.Storing
 	r.Steps, r.Obstacles = append(r.Steps, other.Steps...), append(r.Obstacles, other.Obstacles...)
-	if r.Timing == nil {
-		r.Timing = other.Timing
-	} else if other.Timing != nil {
+	if other.Timing != nil { // which the cell may give to others too
+		r.Timing = cmp.Or(r.Timing, new(wire.Timing))
 		r.Timing.Add(other.Timing)
 	}
 	if other.Lease != nil {

@@ -169,3 +169,13 @@ func TestAGroupIsSentOnceWithTheMembersThatAreWanted(t *testing.T) {
 		last = g.Group
 	}
 }
+
+func TestASumOfRepliesLeavesItsPartsAsTheyAre(t *testing.T) {
+	part := message.BuildReply{Timing: &wire.Timing{Run: 3}}
+	var sum message.BuildReply
+	sum.Add(part)
+	sum.Add(part)
+	if sum.Timing.GetRun() != 6 || part.Timing.GetRun() != 3 {
+		t.Errorf("the sum is %v, and the part %v", sum.Timing, part.Timing)
+	}
+}

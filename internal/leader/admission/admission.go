@@ -121,7 +121,7 @@ func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal
 	}
 	places, full := g.places()
 	switch {
-	case full && float64(g.total+ahead) >= limit*float64(places):
+	case full && g.total+ahead >= places:
 		return refuse("the schedulers carry all the builds that they can", g.gap*time.Duration(1+ahead))
 	case g.total+ahead >= g.limit:
 		return refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))

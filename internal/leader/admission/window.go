@@ -15,6 +15,7 @@ const (
 	leastWindow = 32
 	// The window shrinks by one part in each second of delay. Otherwise it grows by the other, while it is in use.
 	shrinking, growth = 0.02, 0.03
+	inUse             = 0.75
 	// After so long without a delay, a window that is not in use goes.
 	windowLasts = 30 * time.Second
 )
@@ -30,7 +31,7 @@ func (g *Gate) NoteDelay(elapsed, delay time.Duration) {
 	switch w.calm += elapsed; {
 	case delay >= maxDelay && total >= leastWindow:
 		w.calm, w.builds = 0, max(cmp.Or(w.builds, total)*(1-shrinking*elapsed.Seconds()), leastWindow)
-	case total+1 >= heavyShare*w.builds:
+	case total+1 >= inUse*w.builds:
 		w.builds *= 1 + growth*elapsed.Seconds()
 	case w.calm >= windowLasts:
 		w.builds = 0
