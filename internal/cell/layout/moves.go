@@ -35,6 +35,8 @@ func even(seats []*seat, loads [cluster.MaxCells]load, cells []int) (moves []*wi
 		loads[to].add(s, 1)
 		moves = append(moves, &wire.BuilderMove{Name: s.name, Cell: uint32(to)})
 	}
+	// The largest go first, so that the small ones are left to fill the gaps.
+	slices.SortStableFunc(seats, func(a, b *seat) int { return cmp.Compare(b.slots, a.slots) })
 	var staying [cluster.MaxCells][]*seat
 	for _, s := range seats {
 		if slices.Contains(cells, s.cell) {
