@@ -28,7 +28,7 @@ I first chose the place by the cluster's protocol, and ended all streams when th
 
 - **An answer does not wait for the owner's copy of the ledger.** The shard already copes with that, and a follower's lag would otherwise be added to every hop. Only an empty answer waits, and for the leader's orders: it may mean that the build has a new image.
 - **After a stream to a cell is lost, the shard restates its wants,** once every cell has been heard. Until a report shows that it has that order, no cell hears that a build rests. It restates to all cells, since the owner cannot tell a repeated want from a new one.
-- **An owner asks every cell for a reply in each tick.** One that alone gets none loses its builds. Admission goes by the same wait.
+- **An owner asks every cell for a reply in each tick.** One to which alone a cell is silent loses its builds. Admission goes by the wait for that reply.
 - **The leader hears of statuses once in a tick,** and at once of a result, a failure, a first want or a first rest.
 
 A build that moves leaves its timings behind. Its failures stay with the leader, and the ledger has any that were lost on the way.
@@ -43,7 +43,7 @@ The client listed the steps because some that count as run never make an event: 
 
 ## The spill
 
-A leader is busy for 10 s after a second with 2,000 facts. It then takes no build while any follower answers. A follower that lags keeps its builds as long as its ledger and its orders both move. I first gave that a limit of 5 s. But an overloaded follower passes any limit, and a deaf one should not get that long.
+A leader is busy for 10 s after a second with 2,000 facts. It then takes no build while any follower answers. A follower that lags keeps its builds as long as its ledger and its orders both move. [Under overload](overload.md#moving-builds-made-it-worse) it may also stand still for 2.5 s. I first gave lag a limit of 5 s. But an overloaded follower passes any limit, and a deaf one should not get that long.
 
 ## What it gained
 

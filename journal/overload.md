@@ -1,0 +1,47 @@
+# More builds than the schedulers can carry
+
+**Outcome.** When work has waited 0.2 s inside busy schedulers for 2 s, admission keeps to a window of unfinished builds. An overloaded follower keeps its builds. The schedulers then go on at full speed, but accepted builds still wait far longer than the 5 s that is the aim. No quiet machine has measured this.
+
+## The problem
+
+Admission knew of slots, memory, the evaluators' lines and the leader's own ledger. A full cell showed in none of those. With only rebuilds, one cell's loop was 97% busy, builds waited 23 s longer than they needed, and none was refused.
+
+## The sign
+
+Each owner asks all cells for a reply in every tick. That takes as long as the slowest cell and the owner's own loop need to get to it. The leader takes the larger of this and the follower's lag, from the evaluator that is best off. It counts only if the leader is busy, so a starved machine with little work refuses nothing. A loop's share of busy time would not do, since a healthy cell is full for seconds after each edit of a core header.
+
+## What to do about it
+
+A build's steps come about 8 s after it is accepted, once it is configured. So whatever admission does, it sees the effect that much later. I tried rules in a model: one server, twice its capacity offered for five minutes, and the mean of four seeds. The p99 leaves out the first 40 s.
+
+| rule | carried ÷ capacity | p99 of the wait, s |
+| --- | --- | --- |
+| A window that drops to the builds in flight at every delay, and moves by 3% a second (one seed) | 0.72 | 1.0 |
+| A window that is set once, and moves by 3% a second | 0.94 | 2.9 |
+| It shrinks by 1% and grows by 3% | 0.99 | 7.1 |
+| The second, with admissions spaced evenly | 0.92 | 3.5 |
+
+I had expected the first to be right. But builds end in clumps, so it took each dip for the capacity. The code shrinks by 2% and grows by 3%. With the first 40 s, the p99 was 9 s under the other three: by the first sign of trouble, 8 s of twice the load are already in. Where one build in 50 brings half of all work, no rule carried more than 0.89 or had a p99 under 7 s.
+
+A flooding user first got three quarters of the window, as of other limits. But a failover can open the window for a moment, and would then have refused the busiest users for ten seconds.
+
+## Moving builds made it worse
+
+`load stand-in-overload` on four shared cores, with its driver on the same ones: 10,000 steps, 240 stand-ins, six cells, and 20 builds a second. These are single runs, so trust only the counts.
+
+| | evaluations in the measured part | of which repeated | added p99 of accepted builds, s |
+| --- | --- | --- | --- |
+| the window alone, twice | 510; 184 | 426; 68 | 39; 18 |
+| and followers keep their builds | 76 | 2 | 20 |
+
+Two rules probably took a slow follower for a broken one, and I changed both at once. A cell's slow reply counted as a cut, and now only its silence does. And a follower that sent no report for 0.7 s lost its builds. It now has 2.5 s, while its process still speaks to the ledger. Each run carried as many steps a second as the same cluster had at half of the rate, or more.
+
+One run on a machine of 32 cores, whose host took back about a quarter of their time, had the window alone. It collapsed in the same way, with 55 of 95 evaluations repeated and 47 builds unfinished after a minute.
+
+## Clients that wait for a processor
+
+A client gave its whole handshake 5 s, of which its own wait for a processor was a part. Now only each wait for the peer has that limit. I could not make the old rule fail with 300 clients and 600 busy loops on one core, so the gain is not shown.
+
+## A paused leader
+
+With three cells, a paused leader cost the builds in flight 2.3 and 2.7 s. It is replaced after 0.6 s of silence, but counted as up for 0.9 s. So it was the scheduler with the fewest cells, and could be given its own again. Now a scheduler that has been silent for half a second gets no cell, and loses those that it has after 0.7 s. The same run then gave 0.67 s. That had 42 builds in flight, with stand-ins on shared cores. With 224 in flight and one cell, a killed leader gave a p99 of 1.8 s. Nobody has tried 2,000.
