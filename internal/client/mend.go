@@ -44,12 +44,13 @@ func (c *Client) newSearch() *search {
 
 // SealFinal is Seal for a build that will be submitted as Options.Final.
 func (c *Client) SealFinal(ctx context.Context, source Source) (*Sealed, error) {
-	sealed := &Sealed{source: source, search: c.newSearch()}
+	s := c.newSearch()
+	sealed := &Sealed{source: source, search: s}
 	snapshot, err := checkout.SealWatched(ctx, source.File, func(progress *checkout.Progress) {
-		sealed.search.following.Go(func() { sealed.search.follow(ctx, progress) })
+		s.following.Go(func() { s.follow(ctx, progress) })
 	})
 	if err = sealed.resealAfter(ctx, sealed.take(ctx, snapshot, err)); err == nil {
-		sealed.search.complete(ctx, sealed)
+		s.complete(ctx, sealed)
 	}
 	return sealed, err
 }
