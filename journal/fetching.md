@@ -40,6 +40,6 @@ A limit in each builder would let 400 builders send 400 times as many requests, 
 
 | tool | what `quarry vendor` gives | why |
 | --- | --- | --- |
-| npm | Its cache, by a step that only merges | npm looks a tarball up by its hash before it reads any index. Writing `node_modules` would imitate npm's links, bins and scripts. |
+| npm | Its cache, by a step that only merges | npm looks a tarball up by its hash before it reads any index, but only if the lock file has its URL. For one that has none, the generator also writes the index and a short answer of the registry. Writing `node_modules` would imitate npm's links, bins and scripts. |
 | Cargo | A directory for each crate, unpacked by `tar` | A local registry would need an index, which the lock file cannot give. |
 | Go | A copy of every package of each required module, with `modules.txt` | The real `go mod vendor` reads the project's sources, so each edit would run it again. A merge would not do, since `modules.txt` needs each module's packages and its version of the language. |

@@ -138,7 +138,7 @@ func walkModule(root string, visit func(file string)) error {
 
 func copyFile(from, to string) error {
 	data, err := os.ReadFile(from)
-	return cmp.Or(err, os.MkdirAll(path.Dir(to), 0o777), os.WriteFile(to, data, 0o666))
+	return cmp.Or(err, writeFile(to, data))
 }
 
 // listing returns modules.txt, which go compares with go.mod.

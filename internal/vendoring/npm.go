@@ -15,12 +15,30 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-const npmRegistry = "https://registry.npmjs.org"
+const (
+	npmRegistry = "https://registry.npmjs.org"
+	npmFolder   = "node_modules/"
+)
 
 type npmPackage struct {
 	Name, Version, Resolved, Integrity string
 	Link, InBundle, Optional           bool
 	OS, CPU                            npmList
+	BundleDependencies                 any
+}
+
+func (p npmPackage) tarball() string {
+	return fmt.Sprintf("%s/-/%s-%s.tgz", p.Name, path.Base(p.Name), p.Version)
+}
+
+// isBundled reports whether a package comes within another's tarball. What the project itself bundles does not.
+func isBundled(packages map[string]npmPackage, place string) bool {
+	for above := path.Dir(place); packages[place].InBundle && strings.Contains(above, npmFolder); above = path.Dir(above) {
+		if packages[above].BundleDependencies != nil {
+			return true
+		}
+	}
+	return packages[place].InBundle && packages[place].Integrity == ""
 }
 
 // An npmList names the systems that a package suits, or with a "!" those that it does not.
@@ -54,16 +72,30 @@ func addNpm(options Options, r *recipe) error {
 	} else if lock.Packages == nil {
 		return errors.New(`it has no "packages", as before lockfileVersion 2: run 'npm install --package-lock-only'`)
 	}
-	inputs := map[string]string{}
+	inputs, unresolved := map[string]string{}, map[string][]npmPackage{}
 	for _, place := range slices.Sorted(maps.Keys(lock.Packages)) {
-		const folder = "node_modules/"
-		p, at := lock.Packages[place], strings.LastIndex(place, folder)
-		if at < 0 || p.Link || p.InBundle || strings.HasPrefix(p.Resolved, "file:") ||
+		p, at := lock.Packages[place], strings.LastIndex(place, npmFolder)
+		if at < 0 || p.Link || isBundled(lock.Packages, place) || strings.HasPrefix(p.Resolved, "file:") ||
 			p.Optional && (!p.OS.allows("linux") || !p.CPU.allows(npmCPU)) {
 			continue
 		}
-		p.Name = cmp.Or(p.Name, place[at+len(folder):]) // they differ for an alias
+		p.Name = cmp.Or(p.Name, place[at+len(npmFolder):]) // they differ for an alias
 		if err := p.addTo(r, inputs, options.Mirrors); err != nil {
+			return err
+		} else if p.Resolved == "" {
+			unresolved[p.Name] = append(unresolved[p.Name], p)
+		}
+	}
+	if len(unresolved) > 0 {
+		dir := options.RecipeFile + ".cache"
+		for _, packages := range unresolved {
+			for _, registry := range append([]string{npmRegistry}, options.Mirrors...) {
+				if err := writeNpmAnswers(dir, registry, packages); err != nil {
+					return err
+				}
+			}
+		}
+		if inputs[npmCacheDir], err = options.localReference(dir); err != nil {
 			return err
 		}
 	}
@@ -79,16 +111,14 @@ func (p npmPackage) addTo(r *recipe, inputs map[string]string, mirrors []string)
 	} else if algorithm == "" {
 		return fmt.Errorf("%s has no sha512 or sha256 hash: remove its entry, and run 'npm install'", name)
 	}
-	tarball := fmt.Sprintf("%s/-/%s-%s.tgz", p.Name, path.Base(p.Name), p.Version)
-	urls := append(below(mirrors, tarball), cmp.Or(p.Resolved, npmRegistry+"/"+tarball))
-	sum := hex.EncodeToString([]byte(integrity.Sum))
-	cached := path.Join("_cacache/content-v2", algorithm, sum[:2], sum[2:4], sum[4:])
+	urls := append(below(mirrors, p.tarball()), cmp.Or(p.Resolved, npmRegistry+"/"+p.tarball()))
+	cached := spread(path.Join(npmCacheDir, "content-v2", algorithm), []byte(integrity.Sum))
 	if first, met := strings.CutSuffix(inputs[cached], "^out"); met {
 		return r.Steps[first].Fetch.add(name, urls)
 	}
 	stepName := "fetch " + strings.ReplaceAll(name, "^", "")
 	if r.Steps[stepName].Fetch != nil { // two registries have other bytes for it
-		stepName += " " + sum
+		stepName += " " + hex.EncodeToString([]byte(integrity.Sum))
 	}
 	fetch, err := newFetch(name, integrity.String(), urls)
 	r.Steps[stepName], inputs[cached] = recipeStep{Fetch: fetch}, stepName+"^out"

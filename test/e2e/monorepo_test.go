@@ -25,14 +25,17 @@ func buildMonorepo(t *testing.T, w *harness.Workspace) {
 	harness.Check(t, os.CopyFS(w.Path("copy"), os.DirFS(harness.SourcePath(t, "examples/monorepo"))))
 	w.Write("package/package.json", `{"name": "typescript", "version": "5.9.3", "bin": {"tsc": "bin/tsc"}}`)
 	w.Write("package/bin/tsc", standInCompiler)
-	w.Shell("tar czf typescript.tgz package")
+	const tarball = "typescript/-/typescript-5.9.3.tgz"
+	w.Shell("mkdir -p typescript/- && tar czf " + tarball + " package")
 	server := httptest.NewServer(http.FileServer(http.Dir(w.Dir)))
 	defer server.Close()
 	w.Quarry("cluster", "fetch-from", server.URL).Expect(t, 0)
 	const lockFile = "copy/web/package-lock.json"
-	sum := sha512.Sum512([]byte(w.Read("typescript.tgz")))
+	sum := sha512.Sum512([]byte(w.Read(tarball)))
 	w.Write(lockFile, regexp.MustCompile(`"sha512-.*"`).ReplaceAllString(w.Read(lockFile),
-		`"sha512-`+base64.StdEncoding.EncodeToString(sum[:])+`", "resolved": "`+server.URL+`/typescript.tgz"`))
+		`"sha512-`+base64.StdEncoding.EncodeToString(sum[:])+`"`))
+	const webRecipe = "copy/web/build.json"
+	w.Write(webRecipe, strings.Replace(w.Read(webRecipe), `"--recipe"`, `"--mirror", "`+server.URL+`", "--recipe"`, 1))
 
 	runBlock(t, w, "cd copy; export GOFLAGS= GOTOOLCHAIN=local\n"+blocksOf(t, "docs/monorepo.md")[0], 0)
 	equal(t, "the page", w.Read("out/index.html"), "<p>There are 168 primes, at most 20 apart.</p>\n")

@@ -125,6 +125,32 @@ func TestVendoredPackagesInstallOffline(t *testing.T) {
 	equal(t, "the packages' words", strings.TrimSpace(r.Shell(install)), "tinytiny")
 }
 
+func TestPackagesWithoutAURLInstallOffline(t *testing.T) {
+	t.Parallel()
+	testkit.Need(t, "npm")
+	r := newRegistry(t)
+	publish := func(version string) (entry string) {
+		r.Write("package/package.json", `{"name": "@s/tiny", "version": "`+version+`"}`)
+		r.Write("package/index.js", `module.exports = "`+version+`"`)
+		tarball := "registry/@s/tiny/-/tiny-" + version + ".tgz"
+		r.Shell("mkdir -p registry/@s/tiny/- && tar -czf " + tarball + " package")
+		sum := sha512.Sum512([]byte(r.Read(tarball)))
+		return fmt.Sprintf(`"version": "%s", "integrity": "sha512-%s"`, version, base64.StdEncoding.EncodeToString(sum[:]))
+	}
+	const needs = `"dependencies": {"@s/tiny": "1.0.0", "alias": "npm:@s/tiny@2.0.0"}, "bundleDependencies": ["alias"]`
+	r.Write("project/package.json", "{"+needs+"}")
+	r.Write("project/package-lock.json", `{"lockfileVersion": 3, "packages": {"": {`+needs+`},
+		"node_modules/@s/tiny": {`+publish("1.0.0")+`},
+		"node_modules/alias": {"name": "@s/tiny", "inBundle": true, `+publish("2.0.0")+`}}}`)
+	equal(t, "files fetched", r.vendor("package-lock.json", "--mirror", r.url), 2)
+	for _, registry := range []string{"https://registry.npmjs.org/", r.url} {
+		got := r.Shell(`rm -rf cache; cp -r got/out cache; chmod -R u+w cache; cd project
+			npm ci --offline --cache ../cache --no-audit --no-update-notifier --registry ` + registry + ` >&2
+			node -p 'require("@s/tiny") + " " + require("alias")'`)
+		equal(t, "the versions, with "+registry, strings.TrimSpace(got), "1.0.0 2.0.0")
+	}
+}
+
 func TestVendoredCratesAreUnpackedWithTheirChecksums(t *testing.T) {
 	t.Parallel()
 	r := newRegistry(t)
