@@ -84,11 +84,18 @@ func (p Prefix) Holds(u *url.URL) bool {
 	for isBelow(asked, base) && isBelow(resolve(asked), resolve(base)) {
 		decoded := unescape(asked)
 		if decoded == asked {
-			return true
+			return !climbsUnclearly(u.EscapedPath(), decoded)
 		}
 		asked, base = decoded, unescape(base)
 	}
 	return false
+}
+
+// climbsUnclearly reports whether a path has the segment "..", and servers differ on what its segments are.
+// Some take a backslash or an escaped slash for a slash, and Java's drop what follows a semicolon.
+func climbsUnclearly(sent, decoded string) bool {
+	isUnclear := strings.ContainsAny(decoded, `;\`) || strings.Count(decoded, "/") != strings.Count(sent, "/")
+	return isUnclear && climb.MatchString(decoded)
 }
 
 func isBelow(inner, outer string) bool {
@@ -97,8 +104,7 @@ func isBelow(inner, outer string) bool {
 
 var (
 	escape = regexp.MustCompile(`%[0-9a-fA-F]{2}`)
-	// Java's servers drop what follows a semicolon in a segment.
-	dotsWithParameters = regexp.MustCompile(`/\.\.;[^/]*`)
+	climb  = regexp.MustCompile(`[/\\]\.\.([/\\;]|$)`)
 )
 
 // unescape leaves a percent sign that begins no escape as it is.
@@ -109,7 +115,4 @@ func unescape(text string) string {
 	})
 }
 
-// resolve takes a backslash for a slash, as servers on Windows do.
-func resolve(asked string) string {
-	return path.Clean("/" + dotsWithParameters.ReplaceAllString(strings.ReplaceAll(asked, `\`, "/"), "/.."))
-}
+func resolve(asked string) string { return path.Clean("/" + asked) }

@@ -35,6 +35,11 @@ func TestAPrefixHoldsOnlyWhatLiesBelowIt(t *testing.T) {
 			"https://mirror.test/npm/a%2fb/../../x":     false,
 			"https://mirror.test/npm/a//../../x":        false,
 			"https://mirror.test/npm/%25/%252e%252e/..": false,
+
+			"https://mirror.test/npm/;a/../private":         false,
+			"https://mirror.test/npm/.;/../private":         false,
+			"https://mirror.test/npm/a%2fb/%2e%2e/%2e%2e/x": false,
+			"https://mirror.test/npm/a%5cb/%2e%2e/%2e%2e/x": false,
 		} {
 			u, err := url.Parse(text)
 			if err != nil {
