@@ -39,4 +39,18 @@ The look now comes after the step's report, and so is off the critical path. The
 
 The first row also has the meter's gain, and some of [the shared BPF program's](one-program-a-machine.md). Keeping the builder's turns in order shows only in a burst: in a small Day, scanning the waiters had taken 0.55 ms a step.
 
+On a quiet machine of 32 cores, with 8 builders of 32 slots and `--seed 2291`, `581eb8bb` and `0d4549e1` ran in turn. The second has all other changes between them too.
+
+| | before | after | target |
+| --- | --- | --- | --- |
+| `load main`: cold, s | 30.3; 30.1; 27.4 | 21.9; 23.1; 23.0 | 20: missed |
+| builders and supervisors, ms a step | 9.8; 9.6; 9.2 | 5.6; 5.8; 5.8 | |
+| one edit, added s | 0.22; 0.34; 0.26 | 0.23; 0.25; 0.22 | 0.13: missed |
+| `load trivial --steps 15000`, steps a second | 4,640; 3,813; 4,336 | 4,871; 4,727; 4,620 | 7,000: missed |
+| `load chain --steps 400`, ms a hop | 6.6; 7.9; 7.3 | 7.3; 6.7; 6.9 | 5: missed |
+
+Trivial steps fill the processors: 2.9 ms go to `cp` and the kernel, 2.0 to builder and supervisor, and 0.9 to the other nodes. For 7,000 a second, builder and supervisor would have to take 0.8. A profile of the whole machine showed no lock, and no function above 3% of the busy time.
+
+A new cell is now the dear case. In a burst of 3,000 steps on 2,048 slots, writing all of a compile's files took 3.2 ms, and the supervisor took 4.0, of which its inits had 1.2.
+
 **Tests.** `TestNoChangeToACopyReachesTheNextStep` fails without the notes, without the times, and with either trap open. `TestACopyThatIsKnownToBeUntouchedIsNotCompared` fails without the gain. Both ran only under Linux 7.3.

@@ -34,3 +34,5 @@ Before Linux 6.6 an unguarded overlay cannot lie on a tmpfs, so each step under 
 **A wrong turn.** The visitor's test first passed while no volume could be made at all, since a void run and an empty listing looked alike. It now demands the step's own file in the listing.
 
 **The limit on disk** is now judged by the volume's own count of blocks and inodes, as that in memory is. That replaced a walk of the tree and of each process's open files. A sparse file no longer counts in full while the step runs, only as an output.
+
+**Small files are still slow there.** `BenchmarkSmallFilesOnDisk` makes 2,000 files, copies them and removes both in 2.0 s on five busy cores. In its profile no request stood out, and nothing was changed.
