@@ -104,6 +104,9 @@ func (w *watcher) listener(ctx context.Context, farm *client.Client, id string) 
 		}
 		if failure := event.GetFailure(); failure != nil && w.hearsFailures && !named[string(event.GetId())] {
 			named[string(event.GetId())] = true
+			if w.events != nil {
+				w.events.flush() // the reader of the note may have stalled
+			}
 			reason, _, _ := strings.Cut(string(failure.GetMessage()), "\n")
 			w.notef("Step %s of build %s failed: %s", safe.Name(string(event.GetName())), id, reason)
 		}
