@@ -95,7 +95,7 @@ The machines were far worse than last time. Their hosts took 10 to 50% of the pr
 
 | finding | evidence |
 | --- | --- |
-| Packaging piles up. | The 424 runs whose timings were kept had 127 builders, and 164 of them had three machines. They came in pairs on one core. Staging took 0.75 s at the median and 4.1 s at p90, so the booked builder often lacked the inputs. |
+| Packaging piles up. | The 424 runs that we listed had 127 builders, and 164 of them had three machines. They came in pairs on one core. Staging took 0.75 s at the median and 4.1 s at p90, so the booked builder often lacked the inputs. |
 | A client with `--events` listed all its build's steps at the end. | It took 1.5 to 3 s to exit, and the others 0.05 s. Those listings were a fifth of the leader's CPU, at the very time of a herd. |
 | It also wrote each event by itself. | The median client took 2 s of CPU, and that of the first build, which had no events, 1 s. |
 | Storing a program is slow. | 0.25 s at the median, and 1.2 s at p90. Cache nodes were about 45% busy, and wrote 33 MiB a second each. |
@@ -110,3 +110,37 @@ Writing events in batches took those of a rebuild from 0.48 s of CPU to 0.2 s, i
 
 Those findings have had answers: a success tells its watcher of all steps, herds are spread over machines, booked steps' inputs are read ahead, and a supervisor no longer blames steps for its own waits. Cells and owners now run on all schedulers, and checkouts lie on a tmpfs.
 **Does a Day now pass its gates, and which hop is the largest?** All of those changes act on a herd on separate machines, so only the same farm can say. It gets a new seed.
+
+## The run at d33bf127
+
+It had seed 7319, five voting schedulers, and seven cells on the four followers: 600 cores. It ran with `--disturbed`, so that void runs would not cost us the hops.
+Every output was right, but **it missed a gate by one run**: 1,154,913 executions for 1,154,912 steps. The first build, before the Day, had 16 too many. The builders logged 16 runs as void, each after a wait for its files.
+
+The 916 small builds added **1.32 s at the median, and 3.70 s at p99**, against a target of 0.4 and 1. The worst added 3.96 s. Their median total wait was 42.1 s. The larger builds all ended within their bound.
+The hosts took less than in the last run, though still over a fifth from nine machines, the leader's among them. Many changes went in together, so the farm does not say what each gave.
+
+| means, s | 20 builds around the median | the 9 slowest |
+| --- | --- | --- |
+| sealing; uploading | 0.15; 0.08 | 0.14; 0.09 |
+| configure: before its start; beyond its duration | 0.17; 0.11 | **1.46; 2.15** |
+| compile | 0.17; 0.05 | −1.82; 0.05 |
+| archive | 0.05; 0.11 | 0.04; 0.19 |
+| link | 0.07; 0.14 | 0.40; 0.38 |
+| packaging | 0.10; 0.04 | 0.23; 0.26 |
+| the client's exit | 0.08 | 0.21 |
+| **in all** | **1.32** | **3.79** |
+
+The negative figure means that another build started that compile before the late one did.
+
+**The herd is cured.** Packaging staged in 0.02 s at the median and 0.15 s at p90, and ran 0.03 s too long at p90. The leader used 1.25 cores and each follower 1.3 to 1.9. No loop was over 0.24 busy.
+
+**No hop dominates the median.** Each of five steps pays about 0.03 s to be recorded. Storing takes 0.06 s for configure, 0.04 s for an archive and 0.12 s for a link. Those are round trips and syncs on machines whose hosts are short of processors.
+
+**The tail is mostly one step.** The configure step that should have begun a rebuild started 1.8 s late and ran 2.75 s too long, on a machine from which its host took 27%. All that inherited the rebuild paid. The worst build of all lost 3.2 s in a link, and was among the first to arrive.
+
+### What to try next
+
+- Run a generator twice when it is late and many builds will inherit its work, or keep it off builders that have been starved. A second run breaks today's gate, so the second way comes first.
+- Let a step start on inputs that are stored but not yet recorded. That would save up to 0.12 s, and must keep promise 3.
+- The guess from git's index could save about 0.1 s of the 1.32. It was not built, since it needs provisional builds in the leader, and the hops did not call for it first.
+- Find out why 61 builders called their link to the cache slow, and why a run can still wait a second for its files.

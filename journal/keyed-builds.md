@@ -28,6 +28,8 @@ A blob that is lost between the glance and the acceptance now goes unseen for th
 
 With one cache node paused, the upload of a keyed build went from 118 to 32 ms, as much as without a key.
 
+At first about one such build in 800 crashed on a busy machine. A goroutine that started late read a field which the submission had cleared.
+
 Two smaller changes are not in those figures:
 
 - To order 24 nodes for one blob took 3.0 µs, or 140 ms for a checkout, since the sort worked out both scores for each comparison. Counting the higher scores takes 1.2 µs. Every reader and writer of the cache gains that.

@@ -44,6 +44,8 @@ That the scan is short of threads: with 12, 16, 24 and 31 readers the command to
 
 Two thirds of the program's start are libraries' `init`, none over 0.6 ms. A second program for clients would avoid them, but the head start hides most of it.
 
+Since recipes check the URLs of fetches, the head start waits for `net/url`, which Go initializes late. It now begins about 4 ms later (one trace of each, on busy cores). That is not mended.
+
 ## Files that have left the page cache
 
 In the first Day on 1,000 builders, a client's CPU followed its machine's wait for the disk: 0.9 s at 1%, and 2.2 s at 35%. Such builds lost 1.5 s outside the cluster, and calm ones 0.25.
