@@ -42,3 +42,4 @@ Release 0.10 divides the farm into cells, moves builds' owners off the leader, a
 
 - I expected the trouble in divisions under load, and in brief builds beside longer ones. Neither gave any. What failed were rules that a cell applies to its own builders alone: the 30 s, the place of an audit, and an urgent step's wait in a cell where nothing ends.
 - The checker first demanded that a fetch prints nothing. It logs the URLs that it tried, which may be another build's.
+- I looked for faults of the cluster, and `cells` found one of the client: a nil pointer in one of 800 keyed builds, when a goroutine began late. A program built with `-race`, under three minutes of faults, then showed one race, in the sum of several cells' timings. The suite had caught neither.
