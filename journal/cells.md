@@ -121,7 +121,6 @@ Done: see [Owners beside the shards](owners.md). Still open:
 2. The leader decodes each fact of a cell on another scheduler, adds the times, and encodes it again. A cell could send finished bytes.
 3. A division ends every cell's epoch, also where only one command is spread. Ending only the cells whose routes change would shorten the pause.
 4. These still look at one cell alone:
-   - A rerun against another identity's entry ends that identity's task only in its own cell.
    - Guesses borrow no builder, and `LinkIsAtFault` compares a builder only with those of its cell.
    - The part of the slots that a lower priority keeps is at least one in each cell.
    - Two drains at the same moment, in two cells, may each take the other's builder to remain.

@@ -36,6 +36,8 @@ A flooding user first got three quarters of the window, as of other limits. But 
 
 Two rules probably took a slow follower for a broken one, and I changed both at once. A cell's slow reply counted as a cut, and now only its silence does. And a follower that sent no report for 0.7 s lost its builds. It now has 2.5 s, while its process still speaks to the ledger. Each run carried as many steps a second as the same cluster had at half of the rate, or more.
 
+A second run of the last row repeated 7 of 137 evaluations, with a p99 of 31 s. The first had missed its gate by 9 executions in 249,523. I did not find out whether those were backups of steps that the starved driver kept waiting.
+
 One run on a machine of 32 cores, whose host took back about a quarter of their time, had the window alone. It collapsed in the same way, with 55 of 95 evaluations repeated and 47 builds unfinished after a minute.
 
 ## Clients that wait for a processor

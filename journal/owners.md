@@ -58,3 +58,7 @@ A Day of stand-ins at 10 builds a second, with three cells in the leader's proce
 | each cell's loop, µs for each of the farm's steps | 34 to 42 | 30 to 35 |
 | an owner's loop on a follower, likewise | | 5 to 6 |
 | evaluations that the leader took, of about 157 | 48, 66, 56 | 0, 0, 0 |
+
+## What more seeds found
+
+At seed 22 of the roaming cell, an epoch that had been replaced, but had not heard of it, read its successor's result from the ledger and later leased the same step. It had passed over facts that it had not proposed. Now any applied entry ends the task of its step, in every cell.

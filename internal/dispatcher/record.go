@@ -47,7 +47,12 @@ func (rc *recorder) proposeResult(a *attempt, result *wire.StepSucceeded) {
 // the trace now holds, or nil if the fact's receipts were stale.
 func (rc *recorder) Applied(fact *wire.Fact, entry *step.Entry) {
 	a := rc.proposals[fact.GetProposal()]
-	if a == nil {
+	if a == nil { // another epoch has proposed it, as when this one is replaced and has yet to hear of that
+		if entry != nil {
+			if t := rc.tasks.get(taskKey{id: entry.ID}); t != nil {
+				rc.conclude(t, step.Answer{Entry: entry})
+			}
+		}
 		return
 	}
 	delete(rc.proposals, fact.GetProposal())
