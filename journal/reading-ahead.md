@@ -20,6 +20,6 @@ It does so only for inputs of over 8 MiB whose files average 64 KiB, which tells
 | without | | 0.40; 0.38; 0.39 |
 | with | 0.36; 0.32; 0.33 | 0.10; 0.11; 0.10 |
 
-So it costs a tenth more in all, and a hint that no step follows wastes a millisecond for each megabyte. What it gains on a farm is unmeasured.
+So it costs a tenth more in all, and a hint that no step follows wastes a millisecond for each megabyte. In the next Day on 1,000 builders, at `d33bf127`, packaging lost 0.04 s beyond its duration around the median build. Other changes went in with it, so what it gains there by itself is unmeasured.
 
 **Tests.** `TestAStepFindsInTheKernelWhatWasReadAheadForIt` and `TestAViewThatWasBeingReadAheadShowsTheNextTree`.

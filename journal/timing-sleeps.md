@@ -17,6 +17,6 @@ The supervisor now ends a run early only for waits that it has seen. A run that 
 | Keep the start of each sleep in a table of tasks | Not built. A task that is woken just before it sleeps would leave its entry behind for ever. |
 | Make staging slow again | That had hidden the fault, and only on one machine. |
 
-With both changes, the burst with 2,048 slots had no void run. That is one run, and the farm has not been asked again.
+With both changes, the burst with 2,048 slots had no void run. That is one run. The next Day on 1,000 builders, at `d33bf127`, had one void run among 1,154,912 steps, and 16 in its base build. Its machines and other code differed too, so not all of that gain need be from here.
 
 **Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero.
