@@ -70,5 +70,6 @@ func newGoStepCommand() *cobra.Command {
 	flags.StringVar(&options.Dir, "dir", ".", "the project is in `DIR`, below the sources")
 	flags.StringVar(&options.Version, "go", "", "fail unless go has this `VERSION`")
 	flags.StringVar(&options.Platform, "platform", "", "run steps on the builders of the platform `NAME`")
+	flags.BoolVar(&options.Tests, "tests", false, "plan the tests, and not the programs")
 	return cmd
 }

@@ -7,6 +7,7 @@
 //     reduce the sources to an [Outline]: what the go command reads to decide what to run.
 //   - [Plan] lays the outline out as a project, and asks go what it would run there, with the flag -n.
 //     Each action of that script becomes a task, which [Perform] carries out in a step, on the real sources.
+//     It runs once for the programs, and once for the tests.
 //
 // A program holds a build ID, which is a hash over the IDs of all its packages. With GODEBUG=gocachehash=1, go prints
 // the text that it hashes for each. A task has that text, with gaps for the hashes of files and archives.
@@ -37,4 +38,5 @@ type Options struct {
 	Dir      string // of the go.mod or go.work, relative to the sources
 	Version  string // of go
 	Platform string
+	Tests    bool // plan them, and not the programs
 }

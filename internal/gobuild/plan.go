@@ -31,34 +31,53 @@ type planner struct {
 	goTool   goCommand
 	settings map[string]string
 	packages map[string]*goPackage // by import path
-	script   *script               // of the programs, and then of the tests
-	asked    []string              // the packages that go was given for it
-	purpose  string                // ends the names of its steps
-	archives map[string]*archive   // by the ID of the action
-	vets     map[*action]string    // references to their directories of outputs
-	err      error                 // the first
+	script   *script
+	asked    []string            // the packages that go was given for the script
+	archives map[string]*archive // by the ID of the action
+	vets     map[*action]string  // references to their directories of outputs
+	err      error               // the first
 }
 
-// Plan writes a recipe that offers each program, and the tests.
+// Plan writes a recipe that offers each program. Its tests come from a further generator, so that a build of a program
+// waits for none of that work.
 func Plan(ctx context.Context, o Options) error {
 	p := planner{Options: o, recipe: newRecipe(), archives: map[string]*archive{}, vets: map[*action]string{}}
 	defer os.RemoveAll(projectInput) // or it would be among the outputs
 	roots, err := p.load(ctx)
 	if err != nil {
 		return err
+	} else if o.Tests {
+		err = p.offerTests(ctx, roots)
+	} else {
+		err = p.offerPrograms(ctx, roots)
 	}
-	programs := slices.DeleteFunc(slices.Clone(roots), func(root *goPackage) bool { return !root.isProgram() })
-	if err := p.ask(ctx, programs, (*goPackage).problem, goBuild(os.DevNull)...); err != nil {
+	return cmp.Or(err, p.err, writeJSON(recipeFile, p.recipe))
+}
+
+func (p *planner) offerPrograms(ctx context.Context, roots []*goPackage) error {
+	roots = slices.DeleteFunc(roots, func(root *goPackage) bool { return !root.isProgram() })
+	if err := p.ask(ctx, roots, goBuild(os.DevNull)...); err != nil {
 		return err
 	}
-	for _, program := range programs {
-		dir, _ := filepath.Rel(p.goTool.dir, program.Dir) // both are absolute
-		p.recipe.Outputs[ProgramOutput(dir)] = p.program(program) + "/" + programOut
+	for _, root := range roots {
+		dir, _ := filepath.Rel(p.goTool.dir, root.Dir) // both are absolute
+		p.recipe.Outputs[ProgramOutput(dir)] = p.program(root) + "/" + programOut
 	}
-	if err := p.ask(ctx, roots, p.testProblem, "test", "-count="+p.count()); err != nil {
+	tests := p.newGenerator("plan", "--go="+p.Version, "--tests")
+	for _, input := range []string{sourcesInput, outlineInput, modulesInput, gorootInput} {
+		if exists(input) {
+			tests.Inputs[input] = local(input)
+		}
+	}
+	tests.Env = recordedHere()
+	p.recipe.Outputs[TestsOutput] = p.recipe.add("configure tests", tests) + "^build^" + TestsOutput
+	return nil
+}
+
+func (p *planner) offerTests(ctx context.Context, roots []*goPackage) error {
+	if err := p.ask(ctx, roots, "test", "-count="+p.count()); err != nil {
 		return err
 	}
-	p.purpose = " for tests"
 	var verdicts []string
 	for _, root := range roots {
 		verdicts = append(verdicts, p.tests(root)...)
@@ -70,7 +89,7 @@ func Plan(ctx context.Context, o Options) error {
 		verdicts[i] += "/" + passedOut
 	}
 	p.recipe.Outputs[TestsOutput] = p.recipe.add(TestsOutput, &recipeStep{Inputs: map[string]any{".": verdicts}}) + "^out"
-	return cmp.Or(p.err, writeJSON(recipeFile, p.recipe))
+	return nil
 }
 
 func goBuild(output string, packages ...string) []string {
@@ -96,7 +115,7 @@ func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := p.goTool.list(ctx, append([]string{"-deps", "-test"}, found.patterns(p.goTool.dir)...)...)
+	all, err := p.goTool.list(ctx, append([]string{"-deps", fmt.Sprint("-test=", p.Tests)}, found.patterns(p.goTool.dir)...)...)
 	p.packages = map[string]*goPackage{}
 	for _, one := range all {
 		importPath, _, _ := strings.Cut(one.ImportPath, " ")
@@ -113,15 +132,24 @@ func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	return roots, err
 }
 
-// goEnvironment is what go and its tools get in every step, beside the defaults of steps.
-func goEnvironment() (env []string) {
+// recordedHere returns the variables that the recipe gives this generator.
+func recordedHere() variables {
+	env := variables{"GOROOT": os.Getenv("GOROOT")}
 	for _, name := range recorded {
 		if value, ok := os.LookupEnv(name); ok {
-			env = append(env, name+"="+value)
+			env[name] = value
 		}
 	}
-	goroot := os.Getenv("GOROOT")
-	return append(env, "GOROOT="+goroot, "PATH="+goroot+"/bin:"+os.Getenv("PATH"),
+	return env
+}
+
+// goEnvironment is what go and its tools get in every step, beside the defaults of steps.
+func goEnvironment() (env []string) {
+	for name, value := range recordedHere() {
+		env = append(env, name+"="+value)
+	}
+	slices.Sort(env)
+	return append(env, "PATH="+os.Getenv("GOROOT")+"/bin:"+os.Getenv("PATH"),
 		"GOMODCACHE="+top+modulesInput, "GOCACHE="+goCacheDir, "GOPROXY=off", "GOSUMDB=off")
 }
 
@@ -131,7 +159,8 @@ func (p *planner) count() string {
 	return cmp.Or(flags["count"], "1")
 }
 
-func (p *planner) testProblem(root *goPackage) string {
+// problem says why go cannot load a package or, if they are asked for, its tests.
+func (p *planner) problem(root *goPackage) string {
 	if main := p.packages[root.ImportPath+".test"]; main != nil {
 		return cmp.Or(root.problem(), main.problem())
 	}
@@ -139,10 +168,9 @@ func (p *planner) testProblem(root *goPackage) string {
 }
 
 // ask reads what go would run for those of the packages that it can load. With any other, it would print nothing.
-func (p *planner) ask(ctx context.Context, roots []*goPackage, problem func(*goPackage) string, args ...string) error {
-	p.asked = nil
+func (p *planner) ask(ctx context.Context, roots []*goPackage, args ...string) error {
 	for _, one := range roots {
-		if problem(one) == "" {
+		if p.problem(one) == "" {
 			p.asked = append(p.asked, one.ImportPath)
 		}
 	}
@@ -198,7 +226,7 @@ func (p *planner) tests(root *goPackage) (verdicts []string) {
 		last = p.find(compiling, root.ImportPath)
 	}
 	if last == nil {
-		return []string{p.failure(name, cmp.Or(p.testProblem(root), "go would not build it"))}
+		return []string{p.failure(name, cmp.Or(p.problem(root), "go would not build it"))}
 	}
 	imports := p.imports(last)
 	switch {

@@ -55,6 +55,16 @@ func (o Options) newStep(arguments ...string) *recipeStep {
 	}
 }
 
+// newGenerator returns a step that runs this program with these options, and offers a recipe as "build".
+func (o Options) newGenerator(arguments ...string) *recipeStep {
+	s := o.newStep(append(arguments, "--dir="+o.Dir)...)
+	if o.Platform != "" {
+		s.Run = append(s.Run, "--platform="+o.Platform)
+	}
+	s.Workspace, s.Recipes = &struct{}{}, map[string]string{"build": recipeFile}
+	return s
+}
+
 // local returns the reference to a path that is relative to the recipe.
 func local(path string) string { return "./" + strings.ReplaceAll(path, "^", "^^") }
 

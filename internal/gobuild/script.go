@@ -7,7 +7,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash"
 	"path"
 	"regexp"
 	"slices"
@@ -44,8 +46,33 @@ type vetConfig struct {
 
 // hashed is the text whose hash identifies an action.
 type hashed struct {
-	importPath string
-	lines      []string
+	importPath   string
+	isRecompiled bool       // with the files of its tests
+	parts        []hashPart // whose gaps name a file in the directory of the package, or the ID of an action
+	sum          hash.Hash
+}
+
+// write adds a line of that text.
+func (h *hashed) write(line string) {
+	h.sum.Write([]byte(line))
+	h.isRecompiled = h.isRecompiled || line == "forcelibrary\n"
+	last := &h.parts[len(h.parts)-1]
+	word, rest, _ := strings.Cut(line, " ")
+	gap := strings.LastIndexAny(line, " =") + 1
+	id, _, _ := strings.Cut(strings.TrimSuffix(line[gap:], "\n"), "/")
+	switch {
+	case word == "file":
+		last.File = line[len("file ") : gap-1]
+	case word == "packagefile" || word == "import" && !strings.HasPrefix(rest, `"`):
+		last.Archive = id
+	case word == "packagemain":
+		last.Main = id
+	default:
+		last.Text += line
+		return
+	}
+	last.Text += line[:gap]
+	h.parts = append(h.parts, hashPart{Text: "\n"})
 }
 
 type actionKey struct {
@@ -66,7 +93,6 @@ type script struct {
 }
 
 var (
-	hashLine     = regexp.MustCompile(`^HASH\[(?:build|link) (\S+)\](?:: (.*))?$`)
 	objdirName   = regexp.MustCompile(`\$WORK/b\d+/`)
 	hereDocument = regexp.MustCompile(`^cat >(\S+) << .EOF. # internal$`)
 	echo         = regexp.MustCompile(`^echo (?:-n|'(.*)') > (\S+) # internal$`)
@@ -123,24 +149,24 @@ func cutHereDocument(text string) (body, rest string) {
 	return text, ""
 }
 
+// readHash reads HASH[build PATH], then lines that go on with a quoted text, and last one with the hash.
 func (s *script) readHash(line string) error {
-	match := hashLine.FindStringSubmatch(line)
-	switch {
-	case match == nil:
-	case match[2] == "":
-		s.open = &hashed{importPath: match[1]}
-	case s.open == nil || s.open.importPath != match[1]:
-		return fmt.Errorf("two hashes are mixed")
-	case strings.HasPrefix(match[2], `"`):
-		written, err := strconv.Unquote(match[2])
-		s.open.lines = append(s.open.lines, written)
+	heading, rest, _ := strings.Cut(line, "]")
+	mode, importPath, _ := strings.Cut(heading, " ")
+	switch rest = strings.TrimPrefix(rest, ": "); {
+	case mode != "HASH[build" && mode != "HASH[link":
+	case rest == "":
+		s.open = &hashed{importPath: importPath, parts: []hashPart{{}}, sum: sha256.New()}
+	case s.open == nil || s.open.importPath != importPath:
+		return errors.New("two hashes are mixed")
+	case strings.HasPrefix(rest, `"`):
+		written, err := strconv.Unquote(rest)
+		s.open.write(written)
 		return err
+	case hex.EncodeToString(s.open.sum.Sum(nil)) != rest:
+		return errors.New("that is not the hash of the text before it")
 	default:
-		sum := sha256.Sum256([]byte(strings.Join(s.open.lines, "")))
-		if hex.EncodeToString(sum[:]) != match[2] {
-			return fmt.Errorf("that is not the hash of the text before it")
-		}
-		s.hashes[spell(sum)], s.open = s.open, nil
+		s.hashes[spell([sha256.Size]byte(s.open.sum.Sum(nil)))], s.open = s.open, nil
 	}
 	return nil
 }

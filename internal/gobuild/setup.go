@@ -85,15 +85,8 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 	inputs, place := sourceInputs(dir, found)
 	inputs[programInput] = recipe.ProgramReference
 	o := Options{Dir: place, Platform: request.Platform}
-	generator := func(arguments ...string) *recipeStep {
-		s := o.newStep(append(arguments, "--dir="+o.Dir)...)
-		if o.Platform != "" {
-			s.Run = append(s.Run, "--platform="+o.Platform)
-		}
-		s.Inputs, s.Env, s.Workspace, s.Recipes = maps.Clone(inputs), env, &struct{}{}, map[string]string{"build": recipeFile}
-		return s
-	}
-	survey, configure := generator("survey"), generator("plan", "--go="+settings["GOVERSION"])
+	survey, configure := o.newGenerator("survey"), o.newGenerator("plan", "--go="+settings["GOVERSION"])
+	survey.Inputs, configure.Inputs, configure.Env = inputs, maps.Clone(inputs), env
 	survey.Env = map[string]string{
 		"GOPROXY": proxies(settings["GOPROXY"]), "GONOPROXY": settings["GONOPROXY"],
 		"GOFLAGS": env["GOFLAGS"], "GOWORK": env["GOWORK"],

@@ -33,31 +33,24 @@ type draft struct {
 	action  *action
 }
 
-var (
-	fileLine   = regexp.MustCompile(`^(file (.+) )[\w-]*\n$`)
-	importLine = regexp.MustCompile(`^(import \S+ |packagefile \S+=|packagemain )([\w-]{20})(?:/[\w-]{20})?\n$`)
-	workPath   = regexp.MustCompile(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
-)
+var workPath = regexp.MustCompile(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
 
 // source returns the package that an action compiles, or nil.
 func (p *planner) source(a *action) *goPackage {
 	external := p.packages[a.importPath+externalMark]
-	if external != nil && len(external.GoFiles) > 0 && slices.ContainsFunc(a.lines, func(line string) bool {
-		return strings.HasPrefix(line, "file "+external.GoFiles[0]+" ") && !slices.Contains(a.lines, recompiledLine)
+	if external != nil && !a.isRecompiled && slices.ContainsFunc(a.parts, func(part hashPart) bool {
+		return slices.Contains(external.GoFiles, part.File)
 	}) {
 		return external
 	}
 	return p.packages[a.importPath]
 }
 
-// recompiledLine is among what go hashes for a package with the files of its tests.
-const recompiledLine = "forcelibrary\n"
-
 // imports returns the archives that go hashes for an action. For a link, those are all of the program.
 func (p *planner) imports(a *action) (imports []*archive) {
-	for _, line := range a.lines {
-		if match := importLine.FindStringSubmatch(line); match != nil {
-			imports = append(imports, p.archive(p.script.byID[match[2]]))
+	for _, part := range a.parts {
+		if id := cmp.Or(part.Archive, part.Main); id != "" {
+			imports = append(imports, p.archive(p.script.byID[id]))
 		}
 	}
 	return imports
@@ -74,7 +67,7 @@ func (p *planner) archive(a *action) *archive {
 	source := p.source(a)
 	made := &archive{name: spell(sha256.Sum256([]byte(a.importPath))), imports: p.imports(a)}
 	p.archives[a.id] = made
-	made.isForTest = source.ForTest != "" || slices.Contains(a.lines, recompiledLine) ||
+	made.isForTest = source.ForTest != "" || a.isRecompiled ||
 		slices.ContainsFunc(made.imports, func(other *archive) bool { return other.isForTest })
 	if made.isForTest && source.usesCgo() || slices.ContainsFunc(made.imports, (*archive).hasNoStep) {
 		return made
@@ -86,9 +79,11 @@ func (p *planner) archive(a *action) *archive {
 		d = p.draftOf(a)
 	}
 	d.then(command{Verb: offerVerb, Args: []string{a.flag("-p")}})
-	purpose := p.purpose
+	purpose := ""
 	if made.isForTest {
 		purpose = " for one test"
+	} else if p.Tests {
+		purpose = " for tests"
 	}
 	made.outputs = d.add("compile " + a.importPath + purpose)
 	return made
@@ -100,7 +95,7 @@ func (p *planner) cgo(a *action, imports []*archive) *draft {
 	export := command{Verb: exportVerb, Dir: p.goTool.dir, Args: []string{
 		p.goTool.program, "list", "-export", "-f={{.Export}}", "-pgo=off", "-buildvcs=false",
 	}}
-	if p.purpose == "" {
+	if !p.Tests {
 		export.Args = append(export.Args, "-trimpath")
 	}
 	if !slices.Contains(p.asked, a.importPath) {
@@ -201,24 +196,21 @@ const testMainFile = "_testmain.go"
 
 // hash gives the task the text that go hashes for an action, and the step each file and archive in it.
 func (d *draft) hash(a *action) {
-	p, text, source := d.planner, "", d.planner.source(a)
-	for _, line := range a.lines {
-		var part hashPart
-		if match := fileLine.FindStringSubmatch(line); match != nil && match[2] != testMainFile {
-			part = hashPart{Text: text + match[1], File: path.Join(source.Dir, match[2])}
+	source, byID := d.planner.source(a), d.planner.script.byID
+	for _, part := range a.parts {
+		switch {
+		case part.File == testMainFile: // go has not written it, so it hashes nothing
+			part.File = ""
+		case part.File != "":
+			part.File = path.Join(source.Dir, part.File)
 			d.take(part.File)
-		} else if match := importLine.FindStringSubmatch(line); match != nil {
-			part = hashPart{Text: text + match[1], Archive: d.takeArchive(p.script.byID[match[2]])}
-			if match[1] == "packagemain " {
-				part.Archive, part.Main = "", part.Archive
-			}
-		} else {
-			text += line
-			continue
+		case part.Archive != "":
+			part.Archive = d.takeArchive(byID[part.Archive])
+		case part.Main != "":
+			part.Main = d.takeArchive(byID[part.Main])
 		}
-		d.Hash, text = append(d.Hash, part), "\n"
+		d.Hash = append(d.Hash, part)
 	}
-	d.Hash = append(d.Hash, hashPart{Text: text})
 }
 
 // rewrite puts the paths of the step for those in $WORK, whose numbers change with the rest of the project.
