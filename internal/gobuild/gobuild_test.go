@@ -44,7 +44,7 @@ func TestAScriptThatIsNotUnderstoodIsRefused(t *testing.T) {
 	sum := sha256.Sum256([]byte("compile\n"))
 	script := fmt.Sprintf("HASH[build p]\nHASH[build p]: \"compile\\n\"\nHASH[build p]: %x\ncd /app\n"+
 		"/tools/compile -o $WORK/b002/_pkg_.a -buildid %s/%[2]s -c=32 ./a.go .-lib/b.go \"/app/c d.go\"\n", sum, spell(sum))
-	parsed, err := parseScript(script, "/tools", "/app")
+	parsed, err := parseScript(script, "/tools", "/app", false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestAScriptThatIsNotUnderstoodIsRefused(t *testing.T) {
 		{"-buildid ", "-buildid x", "no compile, link or vet"},
 		{"/tools/compile", "/tools/new", "/tools/new"},
 	} {
-		_, err := parseScript(strings.Replace(script, c[0], c[1], 1), "/tools", "/app")
+		_, err := parseScript(strings.Replace(script, c[0], c[1], 1), "/tools", "/app", false)
 		if err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %s: got %v", c[1], err)
 		}

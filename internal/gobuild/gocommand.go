@@ -26,12 +26,10 @@ func (g goCommand) run(ctx context.Context, arguments ...string) (stdout, stderr
 	command := exec.CommandContext(ctx, g.program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = g.dir, &out, &complaints
 	command.Env = append(command.Environ(), g.env...)
-	if err := command.Run(); err != nil {
-		isHash := func(line string) bool { return strings.HasPrefix(line, "HASH") }
-		lines := slices.DeleteFunc(strings.SplitAfter(complaints.String(), "\n"), isHash)
-		return nil, nil, fmt.Errorf("go %s: %w\n%s", arguments[0], err, strings.TrimSpace(strings.Join(lines, "")))
+	if err = command.Run(); err != nil {
+		err = fmt.Errorf("go %s: %w\n%s", arguments[0], err, bytes.TrimSpace(complaints.Bytes()))
 	}
-	return out.Bytes(), complaints.Bytes(), nil
+	return out.Bytes(), complaints.Bytes(), err
 }
 
 // settings returns what "go env" prints.

@@ -168,6 +168,7 @@ func (p *planner) problem(root *goPackage) string {
 }
 
 // ask reads what go would run for those of the packages that it can load. With any other, it would print nothing.
+// A package that fails later only lacks its actions.
 func (p *planner) ask(ctx context.Context, roots []*goPackage, args ...string) error {
 	for _, one := range roots {
 		if p.problem(one) == "" {
@@ -175,15 +176,16 @@ func (p *planner) ask(ctx context.Context, roots []*goPackage, args ...string) e
 		}
 	}
 	var text []byte
-	var err error
+	var failure, err error
 	if len(p.asked) > 0 {
 		tool := p.goTool
 		tool.env = append(slices.Clone(tool.env), "GODEBUG=gocachehash=1,goindex=0", "GOMAXPROCS=4")
-		if _, text, err = tool.run(ctx, slices.Concat(args, []string{"-n", "-pgo=off"}, p.asked)...); err != nil {
-			return err
-		}
+		_, text, failure = tool.run(ctx, slices.Concat(args, []string{"-n", "-pgo=off"}, p.asked)...)
 	}
-	p.script, err = parseScript(string(text), p.settings["GOTOOLDIR"], p.goTool.dir)
+	p.script, err = parseScript(string(text), p.settings["GOTOOLDIR"], p.goTool.dir, failure != nil)
+	if err == nil && len(p.script.actions) == 0 {
+		return failure
+	}
 	return err
 }
 
@@ -202,9 +204,9 @@ func (p *planner) program(root *goPackage) string {
 	name := "link " + root.ImportPath
 	link := p.find(linking, root.ImportPath)
 	switch {
-	case link == nil:
-		return p.failure(name, cmp.Or(root.problem(), "go would not link it"))
-	case root.hasProfile(): // every package is compiled anew with it
+	case root.problem() != "":
+		return p.failure(name, root.problem())
+	case link == nil || root.hasProfile(): // go says what is wrong, or compiles every package anew
 		return p.leaveToGo(name, nil, goBuild(outDir+programOut, root.ImportPath)...)
 	case p.settings["GOOS"] != "linux":
 		return p.leaveToGo(name, p.imports(link), goBuild(outDir+programOut, root.ImportPath)...)
@@ -225,13 +227,12 @@ func (p *planner) tests(root *goPackage) (verdicts []string) {
 	if !root.hasTests() {
 		last = p.find(compiling, root.ImportPath)
 	}
-	if last == nil {
-		return []string{p.failure(name, cmp.Or(p.problem(root), "go would not build it"))}
-	}
-	imports := p.imports(last)
-	switch {
-	case root.hasProfile() && root.hasTests():
+	if problem := p.problem(root); problem != "" {
+		return []string{p.failure(name, problem)}
+	} else if last == nil || root.hasProfile() && root.hasTests() {
 		return []string{p.leaveToGo(name, nil, "test", "-count="+p.count(), root.ImportPath)}
+	}
+	switch imports := p.imports(last); {
 	case root.usesCgo() || slices.ContainsFunc(imports, (*archive).hasNoStep):
 		return []string{p.leaveToGo(name, imports, "test", "-count="+p.count(), root.ImportPath)}
 	case root.hasTests():

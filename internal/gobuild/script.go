@@ -100,7 +100,8 @@ var (
 	assignment   = regexp.MustCompile(`^(\w+)='([^']*)' `)
 )
 
-func parseScript(text, tools, home string) (*script, error) {
+// parseScript leaves out what go did not finish, if it has failed.
+func parseScript(text, tools, home string, hasFailed bool) (*script, error) {
 	s := &script{
 		byObjdir: map[actionKey]*action{}, byID: map[string]*action{}, hashes: map[string]*hashed{},
 		tools: tools, home: home, dir: home,
@@ -123,6 +124,9 @@ func parseScript(text, tools, home string) (*script, error) {
 		if err != nil {
 			return nil, fmt.Errorf("cannot read what go would run: %w, in %q", err, line)
 		}
+	}
+	if hasFailed {
+		s.actions = slices.DeleteFunc(s.actions, func(a *action) bool { return a.id == "" && a.kind != vetting })
 	}
 	for _, a := range s.actions {
 		if a.kind == vetting {

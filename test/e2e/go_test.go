@@ -146,6 +146,11 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.compare("a-twin", "a/twin")
 		failure := p.BuildFails("step_failed", "app/build.json^b-twin").Failure
 		contains(t, "the failure", failure.Message, "example.test/absent")
+		// go loads a package that has only tests, and fails only when it comes to compile it.
+		p.do("sed -i /absent/d b/twin/main.go; rm native/native.go; echo package native >native/native_test.go")
+		p.compare("a-twin", "a/twin")
+		failure = p.BuildFails("step_failed", "app/build.json^b-twin").Failure
+		contains(t, "the failure", failure.Message, "no non-test Go files")
 	})
 	part("flags", func(t *testing.T, p *goProject) {
 		p.do(`$quarry init hello -- -tags=extra "-ldflags=-s -X=main.absent=1"`)
