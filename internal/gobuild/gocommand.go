@@ -74,8 +74,10 @@ func (p *goPackage) hasProfile() bool {
 }
 func (p *goPackage) isProgram() bool { return p.Name == "main" && (len(p.GoFiles) > 0 || p.usesCgo()) }
 
-// isTestMain reports whether go has written its only file.
-func (p *goPackage) isTestMain() bool { return len(p.GoFiles) == 1 && path.IsAbs(p.GoFiles[0]) }
+// isTestMain reports whether go has made it, to run the tests of another.
+func (p *goPackage) isTestMain() bool {
+	return p.Name == "main" && strings.HasSuffix(p.ImportPath, ".test") && len(p.Match) == 0
+}
 
 // problem says why go cannot load the package, or is empty.
 func (p *goPackage) problem() (text string) {

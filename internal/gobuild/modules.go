@@ -3,7 +3,6 @@ package gobuild
 // This file finds the modules that a project needs, on disk and at a proxy.
 
 import (
-	"cmp"
 	"fmt"
 	"go/version"
 	"maps"
@@ -21,13 +20,14 @@ import (
 
 // modules is what the go.mod files of a project say, and its go.work.
 type modules struct {
-	root      string   // the directory of go.work, or else of go.mod
-	workspace bool     // there is a go.work
-	unpruned  bool     // a go.mod is from before Go 1.17, so it does not list all that a build needs
-	mains     []string // the directories of the main modules
-	replacing []string // the directories that stand for required modules
-	required  []module.Version
-	replaced  []*modfile.Replace
+	root          string   // the directory of go.work, or else of go.mod
+	workspace     bool     // there is a go.work
+	unpruned      bool     // a go.mod is from before Go 1.17, so it does not list all that a build needs
+	ignoresVendor bool     // the go.mod is from before Go 1.14
+	mains         []string // the directories of the main modules
+	replacing     []string // the directories that stand for required modules
+	required      []module.Version
+	replaced      []*modfile.Replace
 }
 
 // readModules reads the project in dir. goWork is the path of its go.work, or empty.
@@ -54,7 +54,8 @@ func readModules(dir, goWork string) (*modules, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.unpruned = m.unpruned || file.Go == nil || version.Compare("go"+file.Go.Version, "go1.17") < 0
+		isBefore := func(release string) bool { return file.Go == nil || version.Compare("go"+file.Go.Version, release) < 0 }
+		m.unpruned, m.ignoresVendor = m.unpruned || isBefore("go1.17"), !m.workspace && isBefore("go1.14")
 		for _, line := range file.Require {
 			m.required = append(m.required, line.Mod)
 		}
@@ -129,6 +130,13 @@ func (m *modules) sums() (map[module.Version]string, error) {
 	return needed, err
 }
 
+// usesVendor takes the value of the flag -mod.
+func (m *modules) usesVendor(mode string) bool {
+	list, err := os.ReadFile(filepath.Join(m.root, "vendor/modules.txt"))
+	byDefault := err == nil && !m.ignoresVendor && strings.HasPrefix(string(list), "## workspace") == m.workspace
+	return mode == "vendor" || mode == "" && byDefault
+}
+
 // addFetches returns a step that is a module cache, as "go mod download" would leave it.
 func (m *modules) addFetches(r *Recipe, flags map[string]string) (*recipeStep, error) {
 	const hashes = "hashes"
@@ -136,7 +144,7 @@ func (m *modules) addFetches(r *Recipe, flags map[string]string) (*recipeStep, e
 	if err := os.MkdirAll(hashes, 0o777); err != nil {
 		return nil, err
 	}
-	if exists(filepath.Join(m.root, "vendor/modules.txt")) && cmp.Or(flags["mod"], "vendor") == "vendor" {
+	if m.usesVendor(flags["mod"]) {
 		return cache, nil
 	}
 	sums, err := m.sums()

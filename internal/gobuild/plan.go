@@ -22,8 +22,8 @@ func ProgramOutput(dir string) string {
 	return strings.ReplaceAll(path.Join("program", dir), "/", ":")
 }
 
-// externalMark tells the external tests of a package x from a package in the directory x_test.
-const externalMark = " (external)"
+// testMark tells what go makes of the tests of x from packages in the directories x_test and x.test.
+const testMark = " (test)"
 
 type planner struct {
 	Options
@@ -119,8 +119,8 @@ func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	p.packages = map[string]*goPackage{}
 	for _, one := range all {
 		importPath, _, _ := strings.Cut(one.ImportPath, " ")
-		if importPath == one.ForTest+"_test" {
-			importPath += externalMark
+		if importPath == one.ForTest+"_test" || one.isTestMain() {
+			importPath += testMark
 		}
 		if one.ForTest == "" && len(one.Match) > 0 {
 			roots = append(roots, one)
@@ -161,7 +161,7 @@ func (p *planner) count() string {
 
 // problem says why go cannot load a package or, if they are asked for, its tests.
 func (p *planner) problem(root *goPackage) string {
-	if main := p.packages[root.ImportPath+".test"]; main != nil {
+	if main := p.packages[root.ImportPath+".test"+testMark]; main != nil {
 		return cmp.Or(root.problem(), main.problem())
 	}
 	return root.problem()
@@ -212,6 +212,7 @@ func (p *planner) program(root *goPackage) string {
 		return p.leaveToGo(name, p.imports(link), goBuild(outDir+programOut, root.ImportPath)...)
 	}
 	d := p.draftOf(link)
+	d.seeEverything() // the flags of cgo, or of the linker, may name any file
 	for _, c := range d.Commands {
 		if i := slices.Index(c.Args, d.rewrite(link.flag("-o"))); i >= 0 {
 			c.Args[i] = outDir + programOut

@@ -187,6 +187,9 @@ func (s *script) readCommand(line string) error {
 		return nil
 	}
 	run, rest := command{Verb: runVerb, Dir: s.dir}, strings.TrimSuffix(line, " # internal")
+	for _, tool := range []string{"pack ", "buildid "} { // as older releases spell them
+		rest = strings.Replace(rest, s.tools+"/"+tool, "go tool "+tool, 1)
+	}
 	for match := assignment.FindStringSubmatch(rest); match != nil; match = assignment.FindStringSubmatch(rest) {
 		run.Env, rest = append(run.Env, match[1]+"="+match[2]), rest[len(match[0]):]
 	}

@@ -37,7 +37,10 @@ var workPath = regexp.MustCompile(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
 
 // source returns the package that an action compiles, or nil.
 func (p *planner) source(a *action) *goPackage {
-	external := p.packages[a.importPath+externalMark]
+	if slices.ContainsFunc(a.parts, func(part hashPart) bool { return part.File == testMainFile }) {
+		return p.packages[a.importPath+testMark]
+	}
+	external := p.packages[a.importPath+testMark]
 	if external != nil && !a.isRecompiled && slices.ContainsFunc(a.parts, func(part hashPart) bool {
 		return slices.Contains(external.GoFiles, part.File)
 	}) {
@@ -125,7 +128,8 @@ func (p *planner) vet(a *action) string {
 	facts := map[string]string{}
 	for importPath, file := range a.vet.PackageFile {
 		objdir := path.Dir(file) + "/"
-		if other := p.script.byObjdir[actionKey{vetting, objdir}]; other != nil && !p.packages[importPath].usesCgo() {
+		hasFacts := !p.packages[importPath].usesCgo() || !p.packages[importPath].Standard // of those few, vet learns nothing
+		if other := p.script.byObjdir[actionKey{vetting, objdir}]; other != nil && hasFacts {
 			facts[importPath] = d.takeOutput(p.vet(other), factsOut, p.archive(p.script.byObjdir[actionKey{compiling, objdir}]))
 		}
 	}
@@ -138,7 +142,15 @@ func (p *planner) vet(a *action) string {
 	if write.Args[1] = string(text); a.vet.VetxOnly {
 		run.Verb = tryVerb
 	}
-	d.Commands = []command{write, {Verb: writeVerb, Args: []string{outDir + factsOut, ""}}, run}
+	d.Commands = []command{write, {Verb: writeVerb, Args: []string{outDir + factsOut, ""}}}
+	if compile := p.script.byObjdir[actionKey{compiling, a.objdir}]; p.source(compile).usesCgo() {
+		d.seeEverything()
+		d.seed(nil)
+		d.then(command{Verb: cgoFilesVerb, Dir: p.goTool.dir, Args: []string{
+			p.goTool.program, "list", "-compiled", "-json=Dir,CompiledGoFiles", "-pgo=off", "-buildvcs=false", compile.importPath,
+		}})
+	}
+	d.then(run)
 	p.vets[a] = d.add("vet " + a.vet.ImportPath)
 	return p.vets[a]
 }

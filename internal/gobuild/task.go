@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -20,7 +21,7 @@ import (
 const (
 	workDir    = "/tmp/go-build/" // stands for the objdir of the action
 	goCacheDir = "/tmp/go-cache"
-	buildIDGap = "$BUILDID"
+	buildIDGap = "\x00" // which no argument can hold
 
 	// What a task leaves in outDir. Steps have the first three, of other packages, in directories of the same names.
 	outDir     = top + "out/"
@@ -51,17 +52,18 @@ type verb string
 
 // The verbs of commands, with their arguments.
 const (
-	writeVerb  verb = "write"  // file, text
-	copyVerb   verb = "copy"   // from, to
-	packVerb   verb = "pack"   // archive, file...
-	stampVerb  verb = "stamp"  // file: completes its build ID
-	runVerb    verb = "run"    // program, argument...
-	tryVerb    verb = "try"    // likewise, but it may fail
-	testVerb   verb = "test"   // likewise, with no word on the failure but its own
-	seedVerb   verb = "seed"   // puts the archives of this step in the cache of go
-	exportVerb verb = "export" // go, argument...: takes the archive whose path it prints
-	offerVerb  verb = "offer"  // name of the package: hands on the archive
-	failVerb   verb = "fail"   // message
+	writeVerb    verb = "write"     // file, text
+	copyVerb     verb = "copy"      // from, to
+	packVerb     verb = "pack"      // archive, file...
+	stampVerb    verb = "stamp"     // file: completes its build ID
+	runVerb      verb = "run"       // program, argument...
+	tryVerb      verb = "try"       // likewise, but it may fail
+	testVerb     verb = "test"      // likewise, with no word on the failure but its own
+	seedVerb     verb = "seed"      // puts the archives of this step in the cache of go
+	exportVerb   verb = "export"    // go, argument...: takes the archive whose path it prints
+	cgoFilesVerb verb = "cgo files" // go, argument...: has vet read the files that it lists
+	offerVerb    verb = "offer"     // name of the package: hands on the archive
+	failVerb     verb = "fail"      // message
 )
 
 type command struct {
@@ -144,6 +146,8 @@ func (p *performance) do(c command) error {
 		return cmp.Or(quietTelemetry(), seedCache())
 	case exportVerb:
 		return p.export(c)
+	case cgoFilesVerb:
+		return p.useCgoFiles(c)
 	case offerVerb:
 		change := forgetAction
 		if c.Args[0] == "main" { // the build ID of its program holds its own
@@ -209,4 +213,29 @@ func (p *performance) export(c command) error {
 		return errors.New("go has compiled this package in another way than it told the generator")
 	}
 	return rewrite(archive, workDir+"_pkg_.a", bytes.Clone)
+}
+
+// useCgoFiles tells vet of the files that cgo has written.
+func (p *performance) useCgoFiles(c command) error {
+	process := p.process(c)
+	process.Stdout = nil
+	printed, err := process.Output()
+	if err != nil {
+		return fmt.Errorf("go: %w", err)
+	}
+	var listed struct {
+		Dir             string
+		CompiledGoFiles []string
+	}
+	var config map[string]any
+	if err := cmp.Or(json.Unmarshal(printed, &listed), readJSON(workDir+"vet.cfg", &config)); err != nil {
+		return err
+	}
+	for i, file := range listed.CompiledGoFiles {
+		if !path.IsAbs(file) {
+			listed.CompiledGoFiles[i] = path.Join(listed.Dir, file)
+		}
+	}
+	config["GoFiles"] = listed.CompiledGoFiles
+	return writeJSON(workDir+"vet.cfg", config)
 }

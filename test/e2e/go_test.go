@@ -141,6 +141,14 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.Build("app/build.json^b-twin", "-o", "out")
 		equal(t, "the output after an edit of a header", p.Shell("out/b-twin 2>&1"), "18\n")
 	})
+	part("a library for cgo", func(t *testing.T, p *goProject) {
+		p.Write("app/native/lib/m.c", "double cos(double x) { return 5; }")
+		p.Write("app/native/own.go", "package native\n// #cgo LDFLAGS: -L${SRCDIR}/lib -lm\n// double cos(double);\n"+
+			"import \"C\"\nvar zero C.double\nfunc init() { println(int(C.cos(zero))) }")
+		p.do("(cd native/lib; gcc -c m.c; ar rc libm.a m.o); $quarry init")
+		p.Build("app/build.json^b-twin", "-o", "out")
+		equal(t, "the output", p.Shell("out/b-twin 2>&1"), "5\n14\n")
+	})
 	part("a broken package", func(t *testing.T, p *goProject) {
 		p.do(`$quarry init; echo "import _ \"example.test/absent\"" | sed -i "/^package/r /dev/stdin" b/twin/main.go`)
 		p.compare("a-twin", "a/twin")
@@ -182,7 +190,11 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.do("sed -i \"s/Output: 4/Output: 3/\" text/text_test.go")
 		p.Write("app/a/twin/say.go", "package main\nimport \"example.test/app/say\"\nvar _ = say.Say(\"%d\", \"text\")")
 		p.testsFail("vet example.test/app/a/twin", "wrong type string")
-		p.do("rm -r a text/*_test.go")
+		p.do("rm -r a; mkdir text.test; echo package odd >text.test/odd.go")
+		p.Write("app/c/c.go", "package c\nimport \"C\"\nimport \"fmt\"\nfunc Logf(f string, a ...any) { fmt.Printf(f, a...) }")
+		p.Write("app/d/d.go", "package d\nimport \"example.test/app/c\"\nfunc F() { c.Logf(\"%d\", \"text\") }")
+		p.testsFail("vet example.test/app/d", "wrong type string")
+		p.do("rm -r c d text/*_test.go")
 		p.testsFail("no tests", "the project has no test")
 	})
 	t.Run("the page on several languages", func(t *testing.T) { buildMonorepo(t, cluster.Workspace(t)) })
