@@ -31,3 +31,21 @@ The outline is made by up to 64 steps, so an edit parses one sixty-fourth of the
 
 Tests are planned without `-trimpath`. With it they would share all compiles with the programs, but a test that finds its files by `runtime.Caller` would fail where `go test` passes.
 A test is linked and run in one step, so that no test program is stored. Vet is replayed too, since `go test` fails for it.
+
+The tests are planned by a second run of the generator. With one run for both, a build of a program in a made-up module of 600 packages with tests waited 10 s for the generator, and 100 ms to seal its recipe after each edit.
+With two, and with plain string functions in place of regular expressions for go's hashes, those were 1.9 s and 8 ms. The two changes were not timed apart, and the machine was busy.
+
+## Real projects
+
+Quarry itself (1,015 steps), fzf 0.65.2 and Alertmanager 0.28.1 gave the bytes of go. So did small programs with `-race`, `-buildmode=pie`, a profile, `GOEXPERIMENT`, and for other systems.
+The packages of fzf and Alertmanager had the verdicts of `go test`, with the same four failures. The tests of Quarry itself were not run this way.
+
+[The figures](../docs/performance.md#go) meet the aim for an edit, and miss that for a cold build, which is 1.2 times the CPU of go. Of the 80 s that are too many, about 17 s are the start of `quarry` in each step, at 23 ms.
+The rest was not profiled. It includes fetching, unpacking and storing every module that `go.mod` lists, and storing each archive. A new import costs 8 s more than with go, since both generators run, one after the other.
+
+## What was wrong at first
+
+- A link got only archives. With `#cgo LDFLAGS: -L${SRCDIR}/lib -lz`, the linker then took the zlib of the system without a word. Every link now sees the whole project, as a workspace step.
+- Vet did not run on packages with cgo, so a misuse of their `Printf` wrappers passed. It now reads the files that `go list -compiled` gives. Leaving such tests to `go test` would vet all their imports again in each step.
+- The gap for a build ID was spelled `$BUILDID`, which a flag of the user could hold. It is now a NUL.
+- `go list -e` does not report every error that `go build` does. One such package failed the generator, and so every output. A package for which go prints no commands is now left to go.

@@ -115,7 +115,8 @@ func (p *planner) load(ctx context.Context) (roots []*goPackage, err error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := p.goTool.list(ctx, append([]string{"-deps", fmt.Sprint("-test=", p.Tests)}, found.patterns(p.goTool.dir)...)...)
+	flags := []string{"-deps", fmt.Sprint("-test=", p.Tests)}
+	all, err := p.goTool.list(ctx, append(flags, found.patterns(p.goTool.dir)...)...)
 	p.packages = map[string]*goPackage{}
 	for _, one := range all {
 		importPath, _, _ := strings.Cut(one.ImportPath, " ")

@@ -18,7 +18,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/vendoring"
 )
 
-const oldestGo = "go1.23"
+// oldestGo is the first release whose build IDs are those of [stamp].
+const oldestGo = "go1.24"
 
 // recorded are the settings of go that can change what it builds. A recipe has those that the user has changed.
 var recorded = []string{

@@ -123,7 +123,9 @@ func (p *planner) vet(a *action) string {
 	}
 	d := p.draftOf(a)
 	for _, file := range slices.Concat(a.vet.GoFiles, a.vet.NonGoFiles, a.vet.IgnoredFiles) {
-		d.take(file)
+		if !workPath.MatchString(file) { // cgo writes the others
+			d.take(file)
+		}
 	}
 	facts := map[string]string{}
 	for importPath, file := range a.vet.PackageFile {
@@ -147,7 +149,8 @@ func (p *planner) vet(a *action) string {
 		d.seeEverything()
 		d.seed(nil)
 		d.then(command{Verb: cgoFilesVerb, Dir: p.goTool.dir, Args: []string{
-			p.goTool.program, "list", "-compiled", "-json=Dir,CompiledGoFiles", "-pgo=off", "-buildvcs=false", compile.importPath,
+			p.goTool.program, "list", "-compiled", "-json=Dir,CompiledGoFiles", "-pgo=off", "-buildvcs=false",
+			compile.importPath,
 		}})
 	}
 	d.then(run)

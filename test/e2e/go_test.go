@@ -191,7 +191,8 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.Write("app/a/twin/say.go", "package main\nimport \"example.test/app/say\"\nvar _ = say.Say(\"%d\", \"text\")")
 		p.testsFail("vet example.test/app/a/twin", "wrong type string")
 		p.do("rm -r a; mkdir text.test; echo package odd >text.test/odd.go")
-		p.Write("app/c/c.go", "package c\nimport \"C\"\nimport \"fmt\"\nfunc Logf(f string, a ...any) { fmt.Printf(f, a...) }")
+		p.Write("app/c/c.go", "package c\nimport \"C\"\nimport \"fmt\"\n"+
+			"func Logf(f string, a ...any) { fmt.Printf(f, a...) }")
 		p.Write("app/d/d.go", "package d\nimport \"example.test/app/c\"\nfunc F() { c.Logf(\"%d\", \"text\") }")
 		p.testsFail("vet example.test/app/d", "wrong type string")
 		p.do("rm -r c d text/*_test.go")
