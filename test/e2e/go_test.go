@@ -161,8 +161,8 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		contains(t, "the failure", failure.Message, "no non-test Go files")
 	})
 	part("flags", func(t *testing.T, p *goProject) {
-		p.do(`$quarry init hello -- -tags=extra "-ldflags=-s -X=main.absent=1"`)
-		p.compare("hello", "cmd/hello", "-tags=extra", `"-ldflags=-s -X=main.absent=1"`)
+		p.do(`$quarry init hello -- -tags=extra "-ldflags=-s -X=main.stamp=\$BUILDID"`)
+		p.compare("hello", "cmd/hello", "-tags=extra", `"-ldflags=-s -X=main.stamp=\$BUILDID"`)
 	})
 	part("vendor", func(t *testing.T, p *goProject) {
 		p.do("go mod vendor; sed -i s/fork/patched/ vendor/example.test/upstream/fork.go; GOPROXY=off $quarry init")
@@ -176,6 +176,8 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 	})
 	part("a workspace", func(t *testing.T, p *goProject) {
 		p.do("cd ..; GOFLAGS= go work init app app-lib; cd app; $quarry init")
+		p.compare("hello", "cmd/hello")
+		p.do("rm build.json ../go.work*; go mod vendor; go work init .; $quarry init") // go passes over that vendor
 		p.compare("hello", "cmd/hello")
 	})
 	part("tests", func(t *testing.T, p *goProject) {
