@@ -1,6 +1,7 @@
 package vendoring
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -82,7 +83,7 @@ func LayOutGo() error {
 	for i, m := range plan.Modules {
 		if err := walkModule(moduleDir(i), func(file string) {
 			to := path.Join(m.Path, file)
-			if dir := path.Dir(to); strings.HasSuffix(file, ".go") && !slices.Contains(providers[dir], i) {
+			if dir := path.Dir(to); isGoSource(file) && !slices.Contains(providers[dir], i) {
 				providers[dir] = append(providers[dir], i)
 			}
 			if other, taken := files[to]; !taken || len(m.Path) > len(plan.Modules[other.module].Path) {
@@ -115,12 +116,15 @@ type source struct {
 }
 
 // walkModule visits the files that the module's archive would have, but for those that 'go mod vendor' leaves out.
+// It keeps those too where a package may embed them.
 func walkModule(root string, visit func(file string)) error {
 	if _, err := os.Stat(root); errors.Is(err, fs.ErrNotExist) { // no package of it is needed
 		return nil
 	}
 	files := os.DirFS(root)
-	return fs.WalkDir(files, ".", func(file string, entry fs.DirEntry, err error) error {
+	var spare []string
+	embeds := map[string]bool{} // by directory
+	err := fs.WalkDir(files, ".", func(file string, entry fs.DirEntry, err error) error {
 		if err != nil || file == "." {
 			return err
 		}
@@ -128,12 +132,34 @@ func walkModule(root string, visit func(file string)) error {
 			if _, err := fs.Stat(files, file+"/go.mod"); err == nil { // another module
 				return fs.SkipDir
 			}
-		} else if info, err := fs.Stat(files, file); err == nil && info.Mode().IsRegular() &&
-			file != "go.mod" && file != "go.sum" && !strings.HasSuffix(file, "_test.go") {
-			visit(file)
+		}
+		if info, absent := fs.Stat(files, file); absent != nil || !info.Mode().IsRegular() {
+			return nil //nolint:nilerr // a link that leads nowhere is no file
+		} else if file == "go.mod" || file == "go.sum" || strings.HasSuffix(file, "_test.go") {
+			spare = append(spare, file)
+			return nil
+		}
+		if visit(file); isGoSource(file) {
+			text, err := fs.ReadFile(files, file)
+			embeds[path.Dir(file)] = embeds[path.Dir(file)] || bytes.Contains(text, []byte("//go:embed"))
+			return err
 		}
 		return nil
 	})
+	for _, file := range spare {
+		dir := path.Dir(file)
+		for !embeds[dir] && dir != "." {
+			dir = path.Dir(dir)
+		}
+		if embeds[dir] {
+			visit(file)
+		}
+	}
+	return err
+}
+
+func isGoSource(file string) bool {
+	return strings.HasSuffix(file, ".go") && !strings.HasSuffix(file, "_test.go")
 }
 
 func copyFile(from, to string) error {
