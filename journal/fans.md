@@ -28,6 +28,22 @@ Twenty places in the dispatcher read a task's waiters. Those on every step's way
 
 Storing a timeline cost 4 µs a want, more than all else together. A build that inherits over 4,096 steps now stores the spans of its own steps, and of the first 64 and the last 2,048 to end.
 
+## Figures
+
+None of the targets has been measured end to end with fans: one edit of 40,000 or 500,000 steps, the warm storm, and memory in the cold storm. The one attempt ran out of time, on a host that was starved.
+
+| Go benchmark | machine | before | after |
+| --- | --- | --- | --- |
+| `ColdCrowd`: the evaluator's time for a want, µs | 32 cores, three runs in turn | 2.5 to 3.4 | 1.1 to 1.8 |
+| `AllHits`, ms, over only three builds, of which one makes the fans | the same | 16 to 24 | 18 to 24 |
+| `Edits/120`, ms, likewise | the same | 23 to 35 | 38 to 44: **slower** |
+| `Edits/1200`, ms, likewise | the same | 46 to 75 | 65 to 76 |
+| `AllHits`, ms, over many builds | 4 busy cores | 18.5 to 21 | 11 |
+| `Edits/3`, ms, over many builds | 4 busy cores | 24 to 29 | 15.6 |
+| `InheritedRebuild`: the dispatcher's time for a want to join, µs | 4 busy cores | 0.85 | 0.34 to 0.43 |
+
+So a fan pays only once it is used several times. With its answer, one more want costs the dispatcher about 0.6 µs, and the target of 0.3 is **missed**. On the busy cores, with stand-ins for builders and clients, 35 evaluations during a rebuild took 141 ms of CPU each. That includes the rebuild's first builds, and an heir's part is estimated at 100 ms.
+
 ## What did not work, or is not built
 
 - **Fans with gaps.** At first a fan could leave out the members that an edit had changed. Such a fan cannot be kept, and making one for a single use cost a build with 1,200 scattered edits 12% more than the walk. Now that library is walked.
