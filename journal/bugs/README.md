@@ -638,3 +638,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A project's own `test` target passes without a test](own-test-target-without-tests.md) | fixed |
 | [A mark hid an edit of a source that another rule names](mark-hides-another-rule.md) | fixed |
 | [One build tries the URLs of only one fetch of a file](two-lists-in-one-build.md) | open |
+| [With several cells, a step fails for memory that another builder has](memory-across-cells.md) | open |

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -22,14 +23,24 @@ func TestStormsOfSeveralCells(t *testing.T) {
 		"upgrade": anyUpgradeStorm, "speculation": speculationStorm, "workspace": workspaceStorm,
 	} {
 		t.Run(name, func(t *testing.T) {
-			mustReach(t, runStorms(t, seedsOver(6), func(c *cluster) {
-				if c.cells = 2 + c.Random.IntN(3); c.Chance(2) {
-					c.cellHost = func() *scheduler { return kernel.Pick(c.Kernel, c.schedulers) }
-				}
-				script(c)
-			}), tallyLoans)
+			mustReach(t, runStorms(t, seedsOver(6), inSeveralCells(script)), tallyLoans)
 		})
 	}
+}
+
+func inSeveralCells(script func(*cluster)) func(*cluster) {
+	return func(c *cluster) {
+		if c.cells = 2 + c.Random.IntN(3); c.Chance(2) {
+			c.cellHost = func() *scheduler { return kernel.Pick(c.Kernel, c.schedulers) }
+		}
+		script(c)
+	}
+}
+
+// Any change of the deciders moves the seeds that show this, so it tries many.
+func TestNoStormOfSeveralCellsFailsAStepThatALargerBuilderCouldHold(t *testing.T) {
+	testkit.KnownBug(t, "memory-across-cells", "failed for no good reason: limit_exceeded")
+	eachSeed(t, 0, 300, func(seed uint64) error { return simulate(seed, nil, inSeveralCells(overflowStorm)) })
 }
 
 // The batch steps have one home, so some hold the other cell's slots. The later build needs all slots at once.
