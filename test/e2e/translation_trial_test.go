@@ -175,6 +175,7 @@ func makesAndEdits(t *testing.T, edit string) suiteCase {
 
 func TestTranslatedGeneratorRepeatsNoEditOfASource(t *testing.T) {
 	const noSpare = "sed -i /quarry-spare/d build.json"
+	t.Run("that has the same effect on the spare project", makesAndEdits(t, "WRITE").check)
 	for name, c := range map[string]struct{ edit, prepare, failure string }{
 		"that has the same effect again": {edit: "WRITE", prepare: noSpare},
 		"that adds":                      {edit: "APPEND", prepare: noSpare, failure: "changes /build/project/notes in a way"},

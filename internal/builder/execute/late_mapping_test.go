@@ -33,7 +33,7 @@ func TestAMappingThatIsMadeDuringACopyFollowsTheWrite(t *testing.T) {
 			r := m.newRig(t, 1<<30)
 			const write = `os.write(os.open("a", os.O_WRONLY), b"new")`
 			for _, change := range []string{
-				write, write, write,
+				write, write, write, write, write,
 				`os.chmod("a", 0o600); ` + write,
 				`os.rename("a", "z"); os.write(os.open("z", os.O_WRONLY), b"new")`,
 				// A busy thread does not show that its call has ended.

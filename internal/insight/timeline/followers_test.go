@@ -50,6 +50,10 @@ func TestFollowersDoNotEachHoldTheWaitingSteps(t *testing.T) {
 	for _, f := range followers {
 		hearsOnce(f, wire.SpanRan)
 	}
+	late, _ := recording.Follow().Next()
+	if len(late) != 3 || late[0].Start == nil || late[1].Start == nil || late[2].Answer == nil {
+		t.Errorf("a late follower got %v, want what the others did: two starts, and then one end", late)
+	}
 }
 
 func TestASuccessEndsTheStepsThatRanUnseen(t *testing.T) {
