@@ -22,7 +22,7 @@ type GoModule struct {
 	// Replacement is zero if there is none. Without a version, its Path is a directory, relative to the go.mod.
 	Replacement module.Version
 	// Fetch gives its directory. It is nil for a directory, and if go.sum says that no package of it is needed.
-	Fetch *Fetch `json:"-"`
+	Fetch *Fetch
 }
 
 // GoProxies returns the servers of a value of GOPROXY that a fetch can ask.

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/mod/modfile"
 	"golang.org/x/mod/module"
+	"golang.org/x/mod/sumdb/dirhash"
 )
 
 // LayOutCommand is the hidden command that calls LayOutGo.
@@ -81,6 +82,9 @@ func LayOutGo() error {
 	// By import path: the modules that have Go files there. And by path in "out": a file that may go there.
 	providers, files := map[string][]int{}, map[string]source{}
 	for i, m := range plan.Modules {
+		if err := m.checkSum(moduleDir(i)); err != nil {
+			return err
+		}
 		if err := walkModule(moduleDir(i), func(file string) {
 			to := path.Join(m.Path, file)
 			if dir := path.Dir(to); isGoSource(file) && !slices.Contains(providers[dir], i) {
@@ -108,6 +112,19 @@ func LayOutGo() error {
 		}
 	}
 	return errors.Join(os.MkdirAll("out", 0o777), os.WriteFile("out/modules.txt", plan.listing(packages), 0o666))
+}
+
+// checkSum refuses the files of another version. A fetch is a hit by its hash alone, whatever go.sum calls that.
+func (m GoModule) checkSum(dir string) error {
+	if m.Fetch == nil {
+		return nil
+	}
+	name := cmp.Or(m.Replacement, m.Version).String()
+	sum, err := dirhash.HashDir(dir, name, dirhash.Hash1)
+	if err == nil && sum != m.Fetch.Integrity {
+		return fmt.Errorf("checksum mismatch: go.sum gives %s the hash of another module or version", name)
+	}
+	return err
 }
 
 type source struct {

@@ -100,6 +100,10 @@ replace example.test/unused v0.1.0 => example.test/fork v1.0.0
 		got := r.Shell(env + "cp -r got/out project/vendor; cd project; GOPROXY=off go run -mod=vendor . 2>&1")
 		equal(t, "the program's words", got, turn.want+" nested local fork")
 	}
+	r.Shell("sed -i s/v1.1.0/v1.2.0/ project/go.mod project/go.sum") // which leaves the old hash
+	if message := r.BuildFails("step_failed", "build.json").Failure.Message; !strings.Contains(message, "A@v1.2.0") {
+		t.Errorf("got %s", message)
+	}
 }
 
 func TestVendoredPackagesInstallOffline(t *testing.T) {
