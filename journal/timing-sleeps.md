@@ -4,7 +4,9 @@
 
 Few of those runs can have waited. A time at which the supervisor could not look [counts for every step](held-up-runs.md) that may have been awake, if any step asked the file server for anything meanwhile. After an overload the supervisor also ended such runs at once, without the builder's word that it had been starved too. With a thousand steps, the supervisor's own looks made its rounds late.
 
-**The choice.** A wait for a served file is an uninterruptible sleep, and a guarded builder already has a program on `sched_switch`. With a second on `sched_waking`, the kernel adds up those sleeps for each step (`sandbox/intruders/sleeps.go`). If the sum is under a second, it takes the place of all that the supervisor has guessed about files. Otherwise the guess stands, since the sum also has waits for a lock or for a child's `exec`.
+**The choice.** A wait for a served file is an uninterruptible sleep, and a guarded builder already has a program on `sched_switch`. With a second on `sched_waking`, the kernel adds up those sleeps for each step (`sandbox/intruders/sleeps.go`). If the sum is under 0.2 s, it takes the place of all that the supervisor has guessed about files. Otherwise the guess stands, since the sum also has waits for a lock or for a child's `exec`.
+
+The sum was first trusted up to a second, and the figures below are from then. That was wrong: `timeout 0.5 cat input` sleeps for half a second however long its builder is paused, and its failure was recorded. The supervisor's looks are sure to see a wait of 0.2 s, so the bound now clears no run that they were sure to catch.
 
 The bound is not used for a step that is traced, since that can wait for a file through its tracer. Nor is it for one on disk, or one in which a thread with an id above 255 has slept so.
 
@@ -19,4 +21,4 @@ The supervisor now ends a run early only for waits that it has seen. A run that 
 
 With both changes, the burst with 2,048 slots had no void run. That is one run. The next Day on 1,000 builders, at `d33bf127`, had one void run among 1,154,912 steps, and 16 in its base build. Its machines and other code differed too, so not all of that gain need be from here.
 
-**Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero.
+**Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero. `TestAWaitThatAStepCutShortStillVoidsItsRun` fails if it is trusted up to a second.
