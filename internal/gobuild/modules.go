@@ -138,7 +138,7 @@ func (m *modules) usesVendor(mode string) bool {
 }
 
 // addFetches returns a step that is a module cache, as "go mod download" would leave it.
-func (m *modules) addFetches(r *Recipe, flags map[string]string) (*recipeStep, error) {
+func (m *modules) addFetches(o Options, r *Recipe, flags map[string]string) (*recipeStep, error) {
 	const hashes = "hashes"
 	cache := &recipeStep{Inputs: map[string]any{"cache/download": local(hashes)}}
 	if err := os.MkdirAll(hashes, 0o777); err != nil {
@@ -170,7 +170,15 @@ func (m *modules) addFetches(r *Recipe, flags map[string]string) (*recipeStep, e
 			continue
 		}
 		cache.Inputs[name+"@"+number] = fetched
-		if err := writeFile(path.Join(hashes, name, "@v", number+".ziphash"), []byte(sums[line])); err != nil {
+		// A fetch is a hit by its hash alone, so it may hold another version than the one that go.sum names.
+		check, file := o.newStep("perform"), path.Join("checks", name+"@"+number)
+		check.Inputs["module"], check.Inputs[taskInput] = fetched, local(file)
+		check.Outputs = map[string]string{"out": "ziphash"}
+		cache.Inputs["cache/download/"+name+"/@v/"+number+".ziphash"] = r.add("check "+line.String(), check) + "^out"
+		if err := writeJSON(file, task{Commands: []command{
+			{Verb: checkVerb, Args: []string{"module", line.String(), sums[line]}},
+			{Verb: writeVerb, Args: []string{"ziphash", sums[line]}},
+		}}); err != nil {
 			return nil, err
 		}
 	}

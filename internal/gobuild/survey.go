@@ -37,7 +37,7 @@ func Survey(o Options) error {
 		return err
 	}
 	r := newRecipe()
-	cache, err := found.addFetches(r, flags)
+	cache, err := found.addFetches(o, r, flags)
 	if err != nil {
 		return err
 	}

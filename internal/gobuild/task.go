@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/rogpeppe/go-internal/cache"
+	"golang.org/x/mod/sumdb/dirhash"
 )
 
 const (
@@ -63,6 +64,7 @@ const (
 	exportVerb   verb = "export"    // go, argument...: takes the archive whose path it prints
 	cgoFilesVerb verb = "cgo files" // go, argument...: has vet read the files that it lists
 	offerVerb    verb = "offer"     // name of the package: hands on the archive
+	checkVerb    verb = "check"     // directory, module with its version, hash in go.sum
 	failVerb     verb = "fail"      // message
 )
 
@@ -130,6 +132,12 @@ func (p *performance) do(c command) error {
 		return writeFile(c.Args[0], []byte(c.Args[1]))
 	case copyVerb:
 		return rewrite(c.Args[0], c.Args[1], bytes.Clone)
+	case checkVerb:
+		sum, err := dirhash.HashDir(c.Args[0], c.Args[1], dirhash.Hash1)
+		if err == nil && sum != c.Args[2] {
+			return fmt.Errorf("checksum mismatch: go.sum gives %s the hash of another module or version", c.Args[1])
+		}
+		return err
 	case packVerb:
 		return pack(c.Args[0], c.Args[1:])
 	case stampVerb:
