@@ -18,6 +18,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Leaving out what git ignores](ignored-files.md) | The index spares git the tracked files, and it judges the rest after they are listed. |
 | [Git's answers for a translated project](git-answers.md) | A stand-in gives stored answers, or fails the step. An outline of the history lets git describe it. |
 | [The look for a keyed build's sources](keyed-builds.md) | It runs beside the scan, and asks one node about each blob. |
+| [A key that starts a new build](building-again.md) | A row names the key's present build, and a random number keeps one command to one build. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
 | [Starting a cluster on one machine](local-cluster.md) | A dead node's port stays reserved by a UDP socket, and a node locks its directory itself. |
 | [Reports](reports.md) | One directory for each run, and a row for each rerun. |

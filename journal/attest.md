@@ -18,6 +18,9 @@ The statement is SLSA provenance 1. go-securesystemslib makes the envelope. Only
 cosign 3.0.4 verified a right file and refused a wrong one, with
 `cosign verify-blob-attestation --key key.pub --signature provenance.json --type slsaprovenance1 --insecure-ignore-tlog FILE`. The test suite checks the signature with openssl.
 
+Sigstore's library refuses a statement with over 1,024 subjects, and cosign 4 takes only bundles. So the subjects are now split among statements, and `--bundle` wraps each. The bare envelope stays the default, since scripts read it.
+The first bundle failed in cosign 3.0.4 with "accepted signatures do not match threshold": it passes over a signature whose key id it would have derived otherwise. Without that id, it verified a file from each of two statements, and refused a wrong one.
+
 A second reader tried odd keys, names and outputs, generators, a tree of 2²⁶ paths, quarantine by builder and a killed leader, and found three faults, all mended:
 
 - Every subject had a `sha256`, so an empty file passed for a test's empty directory, and a file that held a link's target for the link. Now only files have one.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ type buildCommand struct {
 	watcher
 	options   client.Options
 	detach    bool
+	again     bool
 	fetchFrom []string // for a local cluster
 	// resubmitted keeps a cache that goes on losing sources from causing builds without end.
 	resubmitted bool
@@ -52,6 +54,9 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	flags.BoolVar(&b.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	addFetchFromFlag(command, &b.fetchFrom)
 	flags.StringVar(&b.options.Key, "key", "", "repeating `KEY` gives the same build instead of a new one")
+	// Lets a retried job try again. Off, since a repeated key then no longer gives one verdict. Turn it on in CI.
+	// See journal/building-again.md.
+	flags.BoolVar(&b.again, "again", false, "with --key, start a new build if the key's has failed or was cancelled")
 	// Reports many failures in one build. Off, since a build that is bound to fail then holds slots, and ends later.
 	// Turn it on where one report should list all, as in a nightly build. The gain is unmeasured; see
 	// journal/bugs/keep-going.md.
@@ -102,6 +107,8 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		return usageErrorf("--label: %w", badLabel)
 	case b.detach && (b.reportsDir != "" || b.eventsFile != "" || b.cancelOnExit):
 		return usageErrorf("--detach cannot go with --reports, --events or --cancel-on-exit; give those to 'quarry wait'")
+	case b.again && b.options.Key == "":
+		return usageErrorf("--again goes only with --key; without a key, every command starts a new build")
 	case len(b.fetchFrom) > 0 && !b.local:
 		return usageErrorf("--fetch-from goes only with --local; an admin sets a cluster's with 'quarry cluster fetch-from'")
 	case b.detach && b.local:
@@ -172,7 +179,9 @@ func (b *buildCommand) seal(
 func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *client.Sealed) error {
 	b.draw("uploading")
 	b.options.Refused, b.options.Final = b.noteRefusal, b.isFinal()
-	b.options.Waits = !b.detach
+	if b.options.Waits = !b.detach; b.again {
+		b.options.Again = rand.Uint64() | 1
+	}
 	b.options.Uploaded = func() { b.clock.lap("upload") }
 	id, err := farm.Submit(ctx, sealed, b.options)
 	if unknown, sent := errors.AsType[*client.UnknownFateError](err); sent && b.cancelOnExit && ctx.Err() != nil {
@@ -205,7 +214,7 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		switch restored, err := farm.Restore(ctx, sealed); {
 		case err != nil:
 			b.notef("The sources could not be uploaded again: %v", err)
-		case restored && b.options.Key == "" && !b.resubmitted:
+		case restored && (b.options.Key == "" || b.again) && !b.resubmitted:
 			b.notef("Build %s failed because the cache lacked sources. They are there now; building again.", id)
 			b.resubmitted = true
 			return b.build(ctx, farm, sealed)

@@ -30,7 +30,9 @@ const (
 
 // Options are the choices of one submission.
 type Options struct {
-	Key   string // a random one if empty
+	Key string // a random one if empty
+	// Again, unless it is 0, starts a new build if the key's has failed. All submissions with one number start one at most.
+	Again uint64
 	User  string // the credential's own if empty
 	Check bool
 	// KeepGoing has all that does not depend on a failure go on beside it.
@@ -242,6 +244,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Returns:  !s.options.NoRetry,
 		Waits:    s.options.Waits,
 		Retain:   s.options.Retain.Microseconds(),
+		Again:    s.options.Again,
 	}
 	request.RecipeFile = s.sealed.fileHash()
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)

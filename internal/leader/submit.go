@@ -16,6 +16,7 @@ type Submitted struct {
 	Refusal *admission.Refusal
 	Err     error
 	Verdict state.Verdict
+	Build   string // the id of the build that the key names
 }
 
 // A submission is a build on its way into the ledger. Once proposed, it holds a place at the gate.
@@ -45,7 +46,7 @@ func (l *Leader) admitSettled() {
 }
 
 func (l *Leader) admit(s *submission) {
-	known, err := l.knows(s.accepted.GetId())
+	known, err := l.knows(s.accepted)
 	if err != nil {
 		s.reply(Submitted{Err: err})
 		return
@@ -70,13 +71,13 @@ func (l *Leader) admit(s *submission) {
 }
 
 // knows reports whether a build is in the ledger, or on its way there.
-func (l *Leader) knows(id string) (bool, error) {
+func (l *Leader) knows(accepted *wire.BuildAccepted) (bool, error) {
 	for _, s := range l.submissions {
-		if s.accepted.GetId() == id {
+		if s.accepted.GetId() == accepted.GetId() {
 			return true, nil
 		}
 	}
-	record, err := l.config.Ledger.Build(id)
+	_, record, err := l.config.Ledger.BuildFor(accepted)
 	return record != nil, err
 }
 
@@ -87,7 +88,7 @@ func (l *Leader) settle(outcome state.Outcome) {
 	}
 	delete(l.submissions, outcome.Fact.GetProposal())
 	l.gate.Leave(s.user())
-	if verdict := (Submitted{Verdict: outcome.Verdict}); outcome.Verdict == state.Stale {
+	if verdict := (Submitted{Verdict: outcome.Verdict, Build: outcome.Build.GetId()}); outcome.Verdict == state.Stale {
 		s.reply(verdict)
 	} else {
 		l.host.Confirm(Witnessed, func() { s.reply(verdict) })

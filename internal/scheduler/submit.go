@@ -2,17 +2,16 @@ package scheduler
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -29,7 +28,7 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		return nil, err
 	}
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
-		if err := t.checkFits(accepted.GetRequest()); err != nil {
+		if err := t.checkFits(&wire.BuildAccepted{Request: accepted.GetRequest(), Again: accepted.GetAgain()}); err != nil {
 			return err
 		}
 		accepted.KeptFor = t.keptFor(request).Microseconds()
@@ -41,7 +40,7 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 			submitted, err = await(ctx, t, submit)
 		}
 		if err == nil {
-			response, err = t.respond(accepted, submitted)
+			response, err = t.respond(submitted)
 		}
 		// A client that hears of lost blobs may have them, and the build waits for that.
 		if request.GetWaits() && response.GetId() != "" && len(response.GetLost()) == 0 {
@@ -103,11 +102,10 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 		return nil, status.Errorf(codes.PermissionDenied, "the credential of %q may not act for others", caller.Name)
 	}
 	// The id follows from the user and the key, so a repeated key meets its build in the ledger.
-	const idDigits = 24
-	id := content.Sum(fmt.Appendf(nil, "quarry build 1\n%d:%s%s", len(asked.GetUser()), asked.GetUser(), request.GetKey())).Hex()[:idDigits]
+	id := state.KeyID(asked.GetUser(), request.GetKey())
 	return &wire.BuildAccepted{
 		Id: id, Request: asked, Receipts: request.GetReceipts(), Time: time.Now().UnixMicro(), Labels: labels,
-		RecipeFile: request.GetRecipeFile(),
+		RecipeFile: request.GetRecipeFile(), Again: request.GetAgain(),
 	}, nil
 }
 
@@ -115,7 +113,7 @@ func mayActFor(caller trust.Identity, user []byte) bool {
 	return caller.Role == trust.RoleAdmin || caller.Name == string(user)
 }
 
-func (t *term) respond(accepted *wire.BuildAccepted, submitted leader.Submitted) (*wire.SubmitResponse, error) {
+func (t *term) respond(submitted leader.Submitted) (*wire.SubmitResponse, error) {
 	switch refusal := submitted.Refusal; {
 	case submitted.Err != nil:
 		return nil, submitted.Err
@@ -126,7 +124,7 @@ func (t *term) respond(accepted *wire.BuildAccepted, submitted leader.Submitted)
 		return nil, status.Error(codes.Aborted, "a cache node restarted during the upload, or the upload is too old")
 	case submitted.Verdict == ledger.Differs:
 		return nil, status.Errorf(codes.InvalidArgument,
-			"%s %s, which asked for something else", wire.KeyTaken, accepted.GetId())
+			"%s %s, which asked for something else", wire.KeyTaken, submitted.Build)
 	}
-	return &wire.SubmitResponse{Id: accepted.GetId(), Lost: wire.PackDigests(t.losses.of(t.ledger.State().Period()))}, nil
+	return &wire.SubmitResponse{Id: submitted.Build, Lost: wire.PackDigests(t.losses.of(t.ledger.State().Period()))}, nil
 }

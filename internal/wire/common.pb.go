@@ -1146,6 +1146,8 @@ type Build struct {
 	KeptFor       int64         `protobuf:"varint,23,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`                // as in BuildAccepted
 	KeptUntil     int64         `protobuf:"varint,24,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`          // with that, once it has ended: the ledger's age after which it is forgotten
 	AllStamped    bool          `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in the Calendar at its acceptance. It still retains the blobs of backdated entries
+	Again         uint64        `protobuf:"fixed64,26,opt,name=again,proto3" json:"again,omitempty"`                                  // as in SubmitRequest
+	Key           string        `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"`                                        // the id of its key, if it took the place of a failed build of that key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1343,20 @@ func (x *Build) GetAllStamped() bool {
 	return false
 }
 
+func (x *Build) GetAgain() uint64 {
+	if x != nil {
+		return x.Again
+	}
+	return 0
+}
+
+func (x *Build) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1444,7 +1460,7 @@ const file_common_proto_rawDesc = "" +
 	"\astoring\x18\xc8\x01 \x01(\x03B\x04\x80\xb5\x18\tR\astoringJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xd5\x06\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xfd\x06\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1471,7 +1487,9 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"kept_until\x18\x18 \x01(\x03R\tkeptUntil\x12\x1f\n" +
 	"\vall_stamped\x18\x19 \x01(\bR\n" +
-	"allStamped*Q\n" +
+	"allStamped\x12\x14\n" +
+	"\x05again\x18\x1a \x01(\x06R\x05again\x12\x10\n" +
+	"\x03key\x18\x1b \x01(\tR\x03key*Q\n" +
 	"\bPriority\x12\x13\n" +
 	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x1b\n" +

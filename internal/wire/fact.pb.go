@@ -675,6 +675,7 @@ type BuildAccepted struct {
 	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
 	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
 	KeptFor       int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
+	Again         uint64                 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`                              // as in SubmitRequest. The id is then the key's, and the build may get another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +762,13 @@ func (x *BuildAccepted) GetRecipeFile() uint64 {
 func (x *BuildAccepted) GetKeptFor() int64 {
 	if x != nil {
 		return x.KeptFor
+	}
+	return 0
+}
+
+func (x *BuildAccepted) GetAgain() uint64 {
+	if x != nil {
+		return x.Again
 	}
 	return 0
 }
@@ -2004,7 +2012,7 @@ const file_fact_proto_rawDesc = "" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xb1\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xcd\x02\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
@@ -2015,7 +2023,9 @@ const file_fact_proto_rawDesc = "" +
 	"\vrecipe_file\x18\xc8\x01 \x01(\x06B\x04\x80\xb5\x18\tR\n" +
 	"recipeFile\x12\x1f\n" +
 	"\bkept_for\x18\x14 \x01(\x03B\x04\x80\xb5\x18\n" +
-	"R\akeptForJ\x04\b\x15\x10\x16\"u\n" +
+	"R\akeptFor\x12\x1a\n" +
+	"\x05again\x18\x16 \x01(\x06B\x04\x80\xb5\x18\n" +
+	"R\x05againJ\x04\b\x15\x10\x16\"u\n" +
 	"\fFailuresTold\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x1f\n" +

@@ -179,7 +179,9 @@ type SubmitRequest struct {
 	Returns    bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"`                          // after a refusal, so that its place in line is worth keeping
 	Waits      bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`                              // for the result, so that the answer may wait a moment for a build that is all hits
 	// Microseconds for which to keep the build, if that is less than the retention time; or 0.
-	Retain        int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
+	Retain int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
+	// If not 0, a key whose build has failed starts a new one. It is random, and the same when the call is repeated.
+	Again         uint64 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *SubmitRequest) GetWaits() bool {
 func (x *SubmitRequest) GetRetain() int64 {
 	if x != nil {
 		return x.Retain
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetAgain() uint64 {
+	if x != nil {
+		return x.Again
 	}
 	return 0
 }
@@ -1512,7 +1521,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x89\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\x02\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
@@ -1522,7 +1531,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"recipeFile\x12\x19\n" +
 	"\areturns\x18\x8c\x01 \x01(\bR\areturns\x12\x15\n" +
 	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\x12\x16\n" +
-	"\x06retain\x18\x14 \x01(\x03R\x06retain\"*\n" +
+	"\x06retain\x18\x14 \x01(\x03R\x06retain\x12\x14\n" +
+	"\x05again\x18\x16 \x01(\x06R\x05again\"*\n" +
 	"\x10BackdateResponse\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\rR\x06period\"\xa1\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +

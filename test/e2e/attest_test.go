@@ -52,3 +52,27 @@ func TestAttestSignsWhatABuildUsedAndMade(t *testing.T) {
 	w.Quarry("cluster", "quarantine", ran.ID).Expect(t, 0)
 	w.Quarry("attest", built.ID, "--key", "key.pem").Expect(t, 2, "quarantine")
 }
+
+func TestAttestKeepsEachStatementWithinSigstoresLimit(t *testing.T) {
+	testkit.Need(t, "openssl")
+	w := onShared(t)
+	built := w.Build(w.WriteRecipe("build.json", only(shell("mkdir out; cd out; seq 2100 | xargs touch", nil))))
+	w.Shell("openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out key.pem")
+	type bundle struct {
+		MediaType    string
+		DSSEEnvelope struct{ Payload []byte }
+	}
+	var sizes []int
+	names := map[string]bool{}
+	for _, b := range harness.DecodeLines[bundle](t, w.Quarry("attest", built.ID, "--key", "key.pem", "--bundle").Expect(t, 0)) {
+		contains(t, "the bundle's type", b.MediaType, "sigstore.bundle")
+		var statement struct{ Subject []struct{ Name string } }
+		harness.Check(t, json.Unmarshal(b.DSSEEnvelope.Payload, &statement))
+		sizes = append(sizes, len(statement.Subject))
+		for _, subject := range statement.Subject {
+			names[subject.Name] = true
+		}
+	}
+	equal(t, "the subjects of each statement", fmt.Sprint(sizes), "[1024 1024 53]")
+	equal(t, "the distinct subjects", len(names), 2101)
+}

@@ -13,6 +13,12 @@ func TestTheLastReleasesClientBacksUpAnUpgradedCluster(t *testing.T) {
 	file := w.WriteRecipe("build.json", harness.Only(harness.Shell("date +%s%N; touch out", nil)))
 	w.Build(file)
 	w.Build(file, "--check") // which leaves another log
+	failing := w.WriteRecipe("fails.json", harness.Only(harness.Shell("false", nil)))
+	w.BuildFails("step_failed", failing, "--key", "k")
+	second := w.BuildFails("step_failed", failing, "--key", "k", "--again").ID
 	w.StartProgram([]string{"QUARRY_CONFIG=" + w.Config}, old, "cluster", "backup", "ledger").Wait().Expect(t, 0)
-	harness.Up(t, "--schedulers=1", "--caches=1", "--builders=0", "--restore", w.Path("ledger"))
+	restored := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=0", "--restore", w.Path("ledger"))
+	if id := w.With(restored.Config()).Detach(failing, "--key", "k"); id != second {
+		t.Errorf("the restored key names %s, and not its last build, %s", id, second)
+	}
 }

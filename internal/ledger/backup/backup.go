@@ -35,7 +35,7 @@ const (
 
 // kept are the beginnings of the keys that a backup holds.
 var kept = [][]byte{
-	{disk.PrefixTold},
+	{disk.PrefixKey}, {disk.PrefixTold},
 	{disk.PrefixLaterRun}, {disk.PrefixLaterReports}, {disk.PrefixLapse}, {disk.PrefixLaterLog}, {disk.PrefixPin},
 	{disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
 	{disk.PrefixBuilderPhrase}, {disk.PrefixLayoutPhrase}, {disk.PrefixFamily}, {disk.PrefixMatch},
@@ -49,7 +49,8 @@ var kept = [][]byte{
 var clusterKey = disk.MetaKey("cluster")
 
 // laterKind goes before the key of a kind of row that release 0.8 lacks. Its clients verify a backup that they fetch,
-// and pass any key that begins so. The protocol itself keeps them from restoring it.
+// and pass any key that begins so. The protocol itself keeps them from restoring it. Those of 0.9 take it off once, so
+// it goes twice before a kind that they lack.
 var laterKind = disk.MetaKey("protocol/")
 
 // ErrBad reports a file that is no whole backup, or not one that this version can read.
@@ -78,7 +79,10 @@ func Write(to io.Writer, snapshot *disk.Snapshot, cluster string) error {
 		end := slices.Clone(from)
 		end[len(end)-1]++
 		err := snapshot.Scan(from, end, func(key, value []byte) error {
-			if key[0] <= disk.PrefixLaterRun { // new kinds go down the alphabet
+			switch kind := key[0]; { // new kinds go down the alphabet
+			case kind <= disk.PrefixKey:
+				key = slices.Concat(laterKind, laterKind, key)
+			case kind <= disk.PrefixLaterRun:
 				key = slices.Concat(laterKind, key)
 			}
 			_ = field(key)
@@ -120,7 +124,7 @@ func read(from io.Reader, visit func(key, value []byte) error) (Summary, error) 
 		if key.Len() == 0 {
 			return summary, r.end()
 		}
-		if bytes.HasPrefix(key.Bytes(), laterKind) {
+		for bytes.HasPrefix(key.Bytes(), laterKind) {
 			key.Next(len(laterKind))
 		}
 		named := bytes.Equal(key.Bytes(), clusterKey)

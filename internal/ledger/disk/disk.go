@@ -24,6 +24,7 @@ import (
 const (
 	PrefixCells         = 'C' // which table
 	PrefixMirrors       = 'D' // which list
+	PrefixKey           = 'E' // the id of a key
 	PrefixTold          = 'F' // build id, place among its told failures
 	PrefixPost          = 'H' // cell
 	PrefixLaterRun      = 'I' // step id, complement of the ledger index

@@ -147,6 +147,7 @@ func (a *application) forget(fact *wire.BuildsForgotten) Outcome {
 	for _, id := range fact.GetIds() {
 		if a.build(id).GetResult() == nil {
 			a.dropForgottenReruns(id)
+			a.dropKey(id)
 			a.batch.Delete(disk.Key(disk.PrefixFinished, id))
 		}
 	}

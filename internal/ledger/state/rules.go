@@ -21,6 +21,7 @@ type application struct {
 	conflicts  map[string]bool                // by key
 	lists      map[content.Digest][]indexRow  // of each family and group that the facts name
 	matched    map[content.Digest]*step.Entry // what they have filed, by key
+	keys       map[string]string              // the rows of keys that they have written; "" if deleted
 	finished   []string
 	tallied    []string // the cache nodes whose rows have risen in memory
 	key, value []byte
@@ -45,7 +46,7 @@ func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool, absentAt ui
 	if err != nil {
 		return nil, err
 	}
-	a := application{State: s, batch: batch, trace: trace, conflicts: map[string]bool{}}
+	a := application{State: s, batch: batch, trace: trace, conflicts: map[string]bool{}, keys: map[string]string{}}
 	a.lists, a.matched = map[content.Digest][]indexRow{}, map[content.Digest]*step.Entry{}
 	outcomes := make([]Outcome, len(facts))
 	for i, fact := range facts {
@@ -148,7 +149,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 }
 
 func (a *application) accept(fact *wire.BuildAccepted) Outcome {
-	switch build := a.build(fact.GetId()); {
+	id, build, err := a.buildFor(fact, a.keys)
+	switch a.check(err); {
 	case build != nil && (!proto.Equal(build.GetRequest(), fact.GetRequest()) || asksLonger(fact, build)):
 		return Outcome{Verdict: Differs, Build: build}
 	case a.stale(fact.GetReceipts()): // also of a repeat, since the client goes on to vouch for its upload
@@ -160,12 +162,16 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	if !stamped {
 		return Outcome{Verdict: Stale}
 	}
-	a.dropForgottenReruns(fact.GetId())
-	build := &wire.Build{
-		Id: fact.GetId(), Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
-		RecipeFile:    fact.GetRecipeFile(),
+	a.dropForgottenReruns(id)
+	build = &wire.Build{
+		Id: id, Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
+		RecipeFile: fact.GetRecipeFile(), Again: fact.GetAgain(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(period),
 		KeptFor: fact.GetKeptFor(), AllStamped: a.noteAccepted(fact),
+	}
+	if id != fact.GetId() {
+		build.Key = fact.GetId()
+		a.rename(build.GetKey(), id)
 	}
 	a.putUnfinished(build)
 	return Outcome{Verdict: Recorded, Build: build}
