@@ -114,7 +114,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The cost of a write, a commit and a byte](transport-speed.md) | A write waits for two copies, and the third comes later. Writing zeros ahead of the files gained nothing, and was removed. |
 | [Proving a bucket](bucket-proof.md) | A bucket is proved by use at the start. What minio-go leaves to its caller. |
 | [A bucket that refuses, archives and counts](bucket-at-scale.md) | A listing goes page by page, one node renews each blob, and a rule that archives is refused. |
-| [Shares of the cache](shares-of-the-cache.md) | Each cache node counts new bytes by user, and refuses one who has more than an equal share and twice what is free. |
+| [Shares of the cache](shares-of-the-cache.md) | Each cache node counts new bytes by user, and refuses one who is beyond an equal share while any other can still fill one. |
 | [Keeping a build for less time](short-retention.md) | Its stamps are backdated, and a new cluster begins in period 8 so that they can be. |
 | [An upload goes on from where it broke](resumed-uploads.md) | The store's write outlasts its call, and the next try takes it over. |
 | [A gateway's bytes in flight](bytes-in-flight.md) | Past a budget it stops reading connections, and a stalled download drops its chunks. |

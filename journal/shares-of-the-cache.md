@@ -10,9 +10,18 @@
 | The cells count, and tell the leader | The same, with a sum across cells. |
 | **Each cache node counts what it writes** | Chosen. It knows all three, and decides at the write. A lease names its user, and the leader reads a list of refused users from the probes that it sends anyway. |
 
-A node saves its counts every 5 s. They are kept by stamp, so they end when the bytes would be collected. Bytes that a later build keeps alive then count to nobody.
+At first a node saved only sums by user and stamp, every 5 s. That had two holes. A node that was killed every 3 s counted nothing. And bytes that a later build kept alive counted to nobody, so a user who repeated a flood's hits could add two thirds of what was left each week.
 
-A writer sends two copies, and repair makes the third. I first meant to multiply by 1.5, but that charges one large blob too much on two nodes, and nothing on the third. So a node remembers who added its recent blobs of 4 KiB or more, and its peers read that with its log. A node that is filled anew knows nothing of older blobs, so it stops a flood later than the others do.
+| option | verdict |
+| --- | --- |
+| Save the sums more often | It narrows the first hole, and leaves the second. |
+| Charge whoever raises a stamp | The first charge cannot be taken back, since nobody knows whose it was. |
+| The user in each entry of the index | It changes the formats of packs and segments, and a bucket has neither. |
+| **A log of each write, with a file for each stamp** | Chosen. It costs 40 bytes a blob, and one `write` without a sync. A collection sifts the files that its horizon has passed. A note of the sums keeps a start short. |
+
+In a bucket nothing is sifted, since that would take a request for each blob. Bytes count there until their first stamp is collected.
+
+A writer sends two copies, and repair makes the third. I first meant to multiply by 1.5, but that charges one large blob too much on two nodes, and nothing on the third. So a node remembers who added its recent blobs, and its peers read that with its log. A node that is filled anew knows nothing of older blobs, so it stops a flood later than the others do.
 
 ## When a user is refused
 
@@ -24,11 +33,12 @@ An equal share is the node's room divided by the users who have bytes in it. To 
 | **2** | a third | 1.4 times |
 | 3 | a quarter | 1.27 times |
 
-Among three users an equal share is a third, so 2 is the most that keeps the promise for them. Of two users it is half, so there α is 1. These figures are computed.
+That alone was not enough. Of three users, let one have its third already. A flood then stopped at 4/9, and left the last user 2/9. So a write beyond a share must also leave what any one other user, or a newcomer, still lacks of a share. That holds one of two users to half, which had been a special case. These figures are computed.
 
 New builds are judged without the room that is kept for accepted ones, and accepted builds with it. So a user is refused some time before any of that user's builds fails.
 
-**What no rule can give.** A user who is alone may fill the cache, since that is an equal share. Whoever comes after that finds only a quarter of the kept room. The alternative is to leave half of every one-user cluster empty.
+**What no rule can give.** A user who is alone may fill the cache, and the others cannot all fill their shares after a flood. [Here is the proof](bugs/shares-already-taken.md).
+I also thought of dropping a flood's third copies, which no promise needs. That frees a third of its room, where a newcomer needs half.
 
 ## Failing
 

@@ -66,6 +66,7 @@ type node struct {
 	streams    chan struct{} // a slot for each large blob being sent
 
 	failedToRenew atomic.Pointer[time.Time] // when it last did
+	added         atomic.Pointer[wire.AddedResponse]
 }
 
 // Follow starts to connect to a roster's cache nodes, and keeps to its newest list. Its calls

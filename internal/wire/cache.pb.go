@@ -21,6 +21,102 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AddedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedRequest) Reset() {
+	*x = AddedRequest{}
+	mi := &file_cache_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedRequest) ProtoMessage() {}
+
+func (x *AddedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedRequest.ProtoReflect.Descriptor instead.
+func (*AddedRequest) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{0}
+}
+
+type AddedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         [][]byte               `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	Bytes         []int64                `protobuf:"varint,2,rep,packed,name=bytes,proto3" json:"bytes,omitempty"` // for each of them, as they were sent: compressed, where that helps
+	Bucket        bool                   `protobuf:"varint,3,opt,name=bucket,proto3" json:"bucket,omitempty"`      // the node has put them in the bucket, so no other node counts them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedResponse) Reset() {
+	*x = AddedResponse{}
+	mi := &file_cache_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedResponse) ProtoMessage() {}
+
+func (x *AddedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedResponse.ProtoReflect.Descriptor instead.
+func (*AddedResponse) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AddedResponse) GetUsers() [][]byte {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *AddedResponse) GetBytes() []int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+func (x *AddedResponse) GetBucket() bool {
+	if x != nil {
+		return x.Bucket
+	}
+	return false
+}
+
 type PulseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +125,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_cache_proto_msgTypes[0]
+	mi := &file_cache_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +137,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[0]
+	mi := &file_cache_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +150,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0}
+	return file_cache_proto_rawDescGZIP(), []int{2}
 }
 
 type PulseResponse struct {
@@ -66,7 +162,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +174,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +187,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{1}
+	return file_cache_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PulseResponse) GetStalled() int64 {
@@ -110,7 +206,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +218,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +231,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{2}
+	return file_cache_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LocateRequest) GetClaim() string {
@@ -156,7 +252,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +264,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +277,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{3}
+	return file_cache_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateResponse) GetBucket() string {
@@ -224,7 +320,7 @@ type HasRequest struct {
 
 func (x *HasRequest) Reset() {
 	*x = HasRequest{}
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +332,7 @@ func (x *HasRequest) String() string {
 func (*HasRequest) ProtoMessage() {}
 
 func (x *HasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +345,7 @@ func (x *HasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasRequest.ProtoReflect.Descriptor instead.
 func (*HasRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{4}
+	return file_cache_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HasRequest) GetDigests() []byte {
@@ -323,7 +419,7 @@ type HasResponse struct {
 
 func (x *HasResponse) Reset() {
 	*x = HasResponse{}
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +431,7 @@ func (x *HasResponse) String() string {
 func (*HasResponse) ProtoMessage() {}
 
 func (x *HasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +444,7 @@ func (x *HasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasResponse.ProtoReflect.Descriptor instead.
 func (*HasResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{5}
+	return file_cache_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HasResponse) GetSizes() []int64 {
@@ -414,7 +510,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_cache_proto_msgTypes[6]
+	mi := &file_cache_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +522,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[6]
+	mi := &file_cache_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +535,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{6}
+	return file_cache_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetDigests() []byte {
@@ -497,7 +593,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_cache_proto_msgTypes[7]
+	mi := &file_cache_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +605,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[7]
+	mi := &file_cache_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +618,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{7}
+	return file_cache_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResponse) GetChunks() [][]byte {
@@ -576,7 +672,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cache_proto_msgTypes[8]
+	mi := &file_cache_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +684,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[8]
+	mi := &file_cache_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +697,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{8}
+	return file_cache_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteRequest) GetDigests() []byte {
@@ -679,7 +775,7 @@ type WriteLargeRequest struct {
 
 func (x *WriteLargeRequest) Reset() {
 	*x = WriteLargeRequest{}
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +787,7 @@ func (x *WriteLargeRequest) String() string {
 func (*WriteLargeRequest) ProtoMessage() {}
 
 func (x *WriteLargeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +800,7 @@ func (x *WriteLargeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteLargeRequest.ProtoReflect.Descriptor instead.
 func (*WriteLargeRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{9}
+	return file_cache_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteLargeRequest) GetDigest() []byte {
@@ -790,7 +886,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +898,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +911,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{10}
+	return file_cache_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetIncarnation() uint64 {
@@ -856,7 +952,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +964,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +977,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{11}
+	return file_cache_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SuggestRequest) GetDigests() []byte {
@@ -906,7 +1002,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1014,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1027,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{12}
+	return file_cache_proto_rawDescGZIP(), []int{14}
 }
 
 type MarkRequest struct {
@@ -944,7 +1040,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_cache_proto_msgTypes[13]
+	mi := &file_cache_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1052,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[13]
+	mi := &file_cache_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1065,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{13}
+	return file_cache_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarkRequest) GetDigests() []byte {
@@ -994,7 +1090,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_cache_proto_msgTypes[14]
+	mi := &file_cache_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1102,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[14]
+	mi := &file_cache_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1115,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{14}
+	return file_cache_proto_rawDescGZIP(), []int{16}
 }
 
 // The asker holds each blob of a share that the node's log has before a position. See package cache/repair.
@@ -1034,7 +1130,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_cache_proto_msgTypes[15]
+	mi := &file_cache_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1142,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[15]
+	mi := &file_cache_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1155,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{15}
+	return file_cache_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Coverage) GetShare() []byte {
@@ -1095,7 +1191,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_cache_proto_msgTypes[16]
+	mi := &file_cache_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1203,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[16]
+	mi := &file_cache_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1216,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{16}
+	return file_cache_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetFirstScan() bool {
@@ -1172,7 +1268,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_cache_proto_msgTypes[17]
+	mi := &file_cache_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1280,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[17]
+	mi := &file_cache_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1293,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{17}
+	return file_cache_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetEpoch() uint64 {
@@ -1289,6 +1385,11 @@ var File_cache_proto protoreflect.FileDescriptor
 const file_cache_proto_rawDesc = "" +
 	"\n" +
 	"\vcache.proto\x12\tquarry.v1\"\x0e\n" +
+	"\fAddedRequest\"S\n" +
+	"\rAddedResponse\x12\x14\n" +
+	"\x05users\x18\x01 \x03(\fR\x05users\x12\x14\n" +
+	"\x05bytes\x18\x02 \x03(\x03R\x05bytes\x12\x16\n" +
+	"\x06bucket\x18\x03 \x01(\bR\x06bucket\"\x0e\n" +
 	"\fPulseRequest\")\n" +
 	"\rPulseResponse\x12\x18\n" +
 	"\astalled\x18\x01 \x01(\x03R\astalled\"%\n" +
@@ -1388,7 +1489,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x06intact\x18\x16 \x01(\bR\x06intact\x12\x1a\n" +
 	"\brevision\x18x \x01(\x04R\brevision\x12\x14\n" +
 	"\x05users\x18\x17 \x03(\fR\x05users\x12\x19\n" +
-	"\badded_by\x18\x18 \x03(\rR\aaddedBy2\xfc\x02\n" +
+	"\badded_by\x18\x18 \x03(\rR\aaddedBy2\xb8\x03\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +
@@ -1396,7 +1497,8 @@ const file_cache_proto_rawDesc = "" +
 	"\n" +
 	"WriteLarge\x12\x1c.quarry.v1.WriteLargeRequest\x1a\x18.quarry.v1.WriteResponse(\x01\x12@\n" +
 	"\aSuggest\x12\x19.quarry.v1.SuggestRequest\x1a\x1a.quarry.v1.SuggestResponse\x12>\n" +
-	"\x05Pulse\x12\x17.quarry.v1.PulseRequest\x1a\x18.quarry.v1.PulseResponse(\x010\x012\xbc\x01\n" +
+	"\x05Pulse\x12\x17.quarry.v1.PulseRequest\x1a\x18.quarry.v1.PulseResponse(\x010\x01\x12:\n" +
+	"\x05Added\x12\x17.quarry.v1.AddedRequest\x1a\x18.quarry.v1.AddedResponse2\xbc\x01\n" +
 	"\tCachePeer\x127\n" +
 	"\x04List\x12\x16.quarry.v1.ListRequest\x1a\x17.quarry.v1.ListResponse\x12=\n" +
 	"\x06Locate\x12\x18.quarry.v1.LocateRequest\x1a\x19.quarry.v1.LocateResponse\x127\n" +
@@ -1414,50 +1516,54 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cache_proto_goTypes = []any{
-	(*PulseRequest)(nil),      // 0: quarry.v1.PulseRequest
-	(*PulseResponse)(nil),     // 1: quarry.v1.PulseResponse
-	(*LocateRequest)(nil),     // 2: quarry.v1.LocateRequest
-	(*LocateResponse)(nil),    // 3: quarry.v1.LocateResponse
-	(*HasRequest)(nil),        // 4: quarry.v1.HasRequest
-	(*HasResponse)(nil),       // 5: quarry.v1.HasResponse
-	(*ReadRequest)(nil),       // 6: quarry.v1.ReadRequest
-	(*ReadResponse)(nil),      // 7: quarry.v1.ReadResponse
-	(*WriteRequest)(nil),      // 8: quarry.v1.WriteRequest
-	(*WriteLargeRequest)(nil), // 9: quarry.v1.WriteLargeRequest
-	(*WriteResponse)(nil),     // 10: quarry.v1.WriteResponse
-	(*SuggestRequest)(nil),    // 11: quarry.v1.SuggestRequest
-	(*SuggestResponse)(nil),   // 12: quarry.v1.SuggestResponse
-	(*MarkRequest)(nil),       // 13: quarry.v1.MarkRequest
-	(*MarkResponse)(nil),      // 14: quarry.v1.MarkResponse
-	(*Coverage)(nil),          // 15: quarry.v1.Coverage
-	(*ListRequest)(nil),       // 16: quarry.v1.ListRequest
-	(*ListResponse)(nil),      // 17: quarry.v1.ListResponse
+	(*AddedRequest)(nil),      // 0: quarry.v1.AddedRequest
+	(*AddedResponse)(nil),     // 1: quarry.v1.AddedResponse
+	(*PulseRequest)(nil),      // 2: quarry.v1.PulseRequest
+	(*PulseResponse)(nil),     // 3: quarry.v1.PulseResponse
+	(*LocateRequest)(nil),     // 4: quarry.v1.LocateRequest
+	(*LocateResponse)(nil),    // 5: quarry.v1.LocateResponse
+	(*HasRequest)(nil),        // 6: quarry.v1.HasRequest
+	(*HasResponse)(nil),       // 7: quarry.v1.HasResponse
+	(*ReadRequest)(nil),       // 8: quarry.v1.ReadRequest
+	(*ReadResponse)(nil),      // 9: quarry.v1.ReadResponse
+	(*WriteRequest)(nil),      // 10: quarry.v1.WriteRequest
+	(*WriteLargeRequest)(nil), // 11: quarry.v1.WriteLargeRequest
+	(*WriteResponse)(nil),     // 12: quarry.v1.WriteResponse
+	(*SuggestRequest)(nil),    // 13: quarry.v1.SuggestRequest
+	(*SuggestResponse)(nil),   // 14: quarry.v1.SuggestResponse
+	(*MarkRequest)(nil),       // 15: quarry.v1.MarkRequest
+	(*MarkResponse)(nil),      // 16: quarry.v1.MarkResponse
+	(*Coverage)(nil),          // 17: quarry.v1.Coverage
+	(*ListRequest)(nil),       // 18: quarry.v1.ListRequest
+	(*ListResponse)(nil),      // 19: quarry.v1.ListResponse
 }
 var file_cache_proto_depIdxs = []int32{
-	15, // 0: quarry.v1.ListRequest.present:type_name -> quarry.v1.Coverage
-	15, // 1: quarry.v1.ListRequest.known:type_name -> quarry.v1.Coverage
-	4,  // 2: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
-	6,  // 3: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
-	8,  // 4: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
-	9,  // 5: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
-	11, // 6: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
-	0,  // 7: quarry.v1.Cache.Pulse:input_type -> quarry.v1.PulseRequest
-	16, // 8: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
-	2,  // 9: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
-	13, // 10: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
-	5,  // 11: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
-	7,  // 12: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
-	10, // 13: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
-	10, // 14: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
-	12, // 15: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
-	1,  // 16: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
-	17, // 17: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
-	3,  // 18: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
-	14, // 19: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
-	11, // [11:20] is the sub-list for method output_type
-	2,  // [2:11] is the sub-list for method input_type
+	17, // 0: quarry.v1.ListRequest.present:type_name -> quarry.v1.Coverage
+	17, // 1: quarry.v1.ListRequest.known:type_name -> quarry.v1.Coverage
+	6,  // 2: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
+	8,  // 3: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
+	10, // 4: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
+	11, // 5: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
+	13, // 6: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
+	2,  // 7: quarry.v1.Cache.Pulse:input_type -> quarry.v1.PulseRequest
+	0,  // 8: quarry.v1.Cache.Added:input_type -> quarry.v1.AddedRequest
+	18, // 9: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
+	4,  // 10: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
+	15, // 11: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
+	7,  // 12: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
+	9,  // 13: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
+	12, // 14: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
+	12, // 15: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
+	14, // 16: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
+	3,  // 17: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
+	1,  // 18: quarry.v1.Cache.Added:output_type -> quarry.v1.AddedResponse
+	19, // 19: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
+	5,  // 20: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
+	16, // 21: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
+	12, // [12:22] is the sub-list for method output_type
+	2,  // [2:12] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -1468,14 +1574,14 @@ func file_cache_proto_init() {
 	if File_cache_proto != nil {
 		return
 	}
-	file_cache_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cache_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -25,6 +25,7 @@ const (
 	Cache_WriteLarge_FullMethodName = "/quarry.v1.Cache/WriteLarge"
 	Cache_Suggest_FullMethodName    = "/quarry.v1.Cache/Suggest"
 	Cache_Pulse_FullMethodName      = "/quarry.v1.Cache/Pulse"
+	Cache_Added_FullMethodName      = "/quarry.v1.Cache/Added"
 )
 
 // CacheClient is the client API for Cache service.
@@ -49,6 +50,8 @@ type CacheClient interface {
 	// Open while a connection has slow calls. Each side sends by its own clock, so that the
 	// other hears of it even if the link is full in one direction.
 	Pulse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PulseRequest, PulseResponse], error)
+	// Says what each user has added to this node, and has not been collected.
+	Added(ctx context.Context, in *AddedRequest, opts ...grpc.CallOption) (*AddedResponse, error)
 }
 
 type cacheClient struct {
@@ -125,6 +128,16 @@ func (c *cacheClient) Pulse(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cache_PulseClient = grpc.BidiStreamingClient[PulseRequest, PulseResponse]
 
+func (c *cacheClient) Added(ctx context.Context, in *AddedRequest, opts ...grpc.CallOption) (*AddedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddedResponse)
+	err := c.cc.Invoke(ctx, Cache_Added_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CacheServer is the server API for Cache service.
 // All implementations must embed UnimplementedCacheServer
 // for forward compatibility.
@@ -147,6 +160,8 @@ type CacheServer interface {
 	// Open while a connection has slow calls. Each side sends by its own clock, so that the
 	// other hears of it even if the link is full in one direction.
 	Pulse(grpc.BidiStreamingServer[PulseRequest, PulseResponse]) error
+	// Says what each user has added to this node, and has not been collected.
+	Added(context.Context, *AddedRequest) (*AddedResponse, error)
 	mustEmbedUnimplementedCacheServer()
 }
 
@@ -174,6 +189,9 @@ func (UnimplementedCacheServer) Suggest(context.Context, *SuggestRequest) (*Sugg
 }
 func (UnimplementedCacheServer) Pulse(grpc.BidiStreamingServer[PulseRequest, PulseResponse]) error {
 	return status.Error(codes.Unimplemented, "method Pulse not implemented")
+}
+func (UnimplementedCacheServer) Added(context.Context, *AddedRequest) (*AddedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Added not implemented")
 }
 func (UnimplementedCacheServer) mustEmbedUnimplementedCacheServer() {}
 func (UnimplementedCacheServer) testEmbeddedByValue()               {}
@@ -282,6 +300,24 @@ func _Cache_Pulse_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cache_PulseServer = grpc.BidiStreamingServer[PulseRequest, PulseResponse]
 
+func _Cache_Added_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CacheServer).Added(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cache_Added_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CacheServer).Added(ctx, req.(*AddedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cache_ServiceDesc is the grpc.ServiceDesc for Cache service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -304,6 +340,10 @@ var Cache_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Suggest",
 			Handler:    _Cache_Suggest_Handler,
+		},
+		{
+			MethodName: "Added",
+			Handler:    _Cache_Added_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -9,6 +9,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | --- | --- |
 | [Equal inputs were one file](inputs-as-links.md) | Layers hold a copy for each path. |
 | [A recorded step ran again](recorded-step-runs-again.md) | A want carries the index at which it was absent, and the hot set knows how far back it is complete. |
+| [Room that one user has taken](shares-already-taken.md) | No fix is possible: only fixed quotas keep every share free, and not even those for newcomers. |
 | [A git that is not on the step's PATH](git-past-its-stand-in.md) | Open. It reads a withheld file, and the build fails. |
 | [A starved run was recorded](starved-successes.md) | A step's limits end it and refuse nothing, and the machine's are measured for every run. |
 | [A step could reach its builder](step-reaches-builder.md) | The supervisor runs from a sealed copy, and a node refuses a file that steps could read. |

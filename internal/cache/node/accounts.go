@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -12,59 +10,40 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/node/additions"
 	"github.com/quarrylabs/quarry/internal/cache/shares"
 	"github.com/quarrylabs/quarry/internal/content"
-	ledgerdisk "github.com/quarrylabs/quarry/internal/ledger/disk"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
 const (
-	accountsFile    = "added.json"
-	accountsVersion = 1
-	// accountsRest is how much of the counting a crash may lose.
+	// accountsRest is how much of the counting a loss of power may lose.
 	accountsRest = 5 * time.Second
-
-	// Repair's copy of a blob counts to its user too, if a peer still remembers that. A tiny blob is not worth it.
-	addersBytes, leastRemembered = 16 << 20, 4 << 10
+	// Repair's copy of a blob counts to its user too, if a peer still remembers that.
+	addersBytes = 16 << 20
 )
 
 // accounts count what each user has added to this node, and refuse the writes for which package shares has no room.
 type accounts struct {
-	files  vfs.FS
-	path   string
+	log    *additions.Log
 	room   func() shares.Room
 	adders *memo.Table[string] // of recent blobs
+	swept  content.Period      // the last horizon
 
 	mu      sync.Mutex
-	tally   shares.Tally
-	pending int64 // counted, and not yet on the disk
-	unsaved bool
+	tally   shares.Tally // of the log, and of the writes that are under way
+	pending int64        // counted, and not yet on the disk
 }
 
-type accountsNote struct {
-	Version  int              `json:"version"`
-	Rows     []shares.Row     `json:"rows"`
-	Checksum cluster.Checksum `json:"checksum,omitzero"`
-}
-
-func (n accountsNote) sum() cluster.Checksum {
-	n.Checksum = ""
-	return cluster.ChecksumOf(&n)
-}
-
-// openAccounts begins afresh if the note is absent or damaged. That only makes the node refuse a flood later.
 func openAccounts(files vfs.FS, nodeDir string, room func() shares.Room) *accounts {
 	const slotBytes = 96
+	log, byUser := additions.Open(files, nodeDir)
 	a := &accounts{
-		files: files, path: files.PathJoin(nodeDir, accountsFile), room: room,
+		log: log, room: room,
 		adders: memo.New(addersBytes, func(user string) int64 { return slotBytes + int64(len(user)) }),
 	}
-	var note accountsNote
-	if data, _ := readNote(files, a.path); json.Unmarshal(data, &note) == nil && note.sum() == note.Checksum {
-		for _, row := range note.Rows {
-			a.tally.Add(string(row.User), row.Stamp, row.Bytes)
-		}
+	for user, bytes := range byUser {
+		a.tally.Add(user, bytes)
 	}
 	return a
 }
@@ -73,42 +52,35 @@ func openAccounts(files vfs.FS, nodeDir string, room func() shares.Room) *accoun
 func (a *accounts) keepSaved(ctx context.Context) {
 	for more, failing := true, false; more; {
 		more = sleep(ctx, accountsRest)
-		err := a.save()
+		err := a.log.Save()
 		if err != nil && !failing {
-			slog.Warn("cannot save what each user has added, so a restart would forget the latest", "error", err)
+			slog.Warn("cannot save what each user has added, so a restart may forget the latest", "error", err)
 		}
 		failing = err != nil
 	}
-}
-
-func (a *accounts) save() error {
-	note := accountsNote{Version: accountsVersion}
-	a.mu.Lock()
-	due := a.unsaved
-	if a.unsaved = false; due {
-		note.Rows = a.tally.Rows()
-	}
-	a.mu.Unlock()
-	if !due {
-		return nil
-	}
-	note.Checksum = note.sum()
-	err := ledgerdisk.WriteFile(a.files, a.path, func(string) ([]byte, error) { return json.Marshal(note) })
-	if err != nil {
-		a.change(func(*shares.Tally) {})
-	}
-	return err
 }
 
 func (a *accounts) change(edit func(*shares.Tally)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	edit(&a.tally)
-	a.unsaved = true
 }
 
-func (a *accounts) expire(horizon content.Period) {
-	a.change(func(tally *shares.Tally) { tally.Expire(horizon) })
+// sweep follows a collection. One call may run at a time.
+func (a *accounts) sweep(horizon content.Period, held func(content.Digest) bool) error {
+	if horizon == a.swept {
+		return nil
+	}
+	lost, err := a.log.Sweep(horizon, held)
+	a.change(func(tally *shares.Tally) {
+		for user, bytes := range lost {
+			tally.Add(user, -bytes)
+		}
+	})
+	if err == nil {
+		a.swept = horizon
+	}
+	return err
 }
 
 func (a *accounts) refused() (users []string, takesOthers bool) {
@@ -118,30 +90,35 @@ func (a *accounts) refused() (users []string, takesOthers bool) {
 	return a.tally.Refused(room)
 }
 
-// largest returns the counts of the few users who have added most, by names that are valid as labels.
+// largest returns the counts of the few users who have added most.
 func (a *accounts) largest(few int) map[string]int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	added, users := map[string]int64{}, a.tally.Largest()
 	for _, user := range users[:min(few, len(users))] {
-		added[strings.ToValidUTF8(user, "?")] += a.tally.Of(user)
+		added[user] = a.tally.Of(user)
 	}
 	return added
 }
 
 // remember notes who has added a blob.
-func (a *accounts) remember(ref content.Ref, user string) {
-	if user != "" && ref.Size >= leastRemembered {
-		a.adders.Replace(ref.Digest, user)
+func (a *accounts) remember(digest content.Digest, user string) {
+	if user != "" {
+		a.adders.Replace(digest, user)
 	}
 }
 
 // adderOf returns "" if it is not remembered.
-func (a *accounts) adderOf(ref content.Ref) (user string) {
-	if ref.Size >= leastRemembered {
-		user, _ = a.adders.Get(ref.Digest)
-	}
+func (a *accounts) adderOf(digest content.Digest) string {
+	user, _ := a.adders.Get(digest)
 	return user
+}
+
+// record counts blobs that no charge has, and that have been stored.
+func (a *accounts) record(user string, stamp content.Period, blobs []additions.Blob) {
+	c := charge{accounts: a, user: user, stamp: stamp, blobs: blobs}
+	a.change(func(tally *shares.Tally) { tally.Add(user, additions.Sum(blobs)) })
+	_ = c.end(nil)
 }
 
 // A charge is what one write has added so far.
@@ -150,7 +127,14 @@ type charge struct {
 	user     string
 	stamp    content.Period
 	judge    func(tally *shares.Tally, user string, bytes int64, room shares.Room) shares.Verdict // nil takes all
+	blobs    []additions.Blob
 	bytes    int64
+}
+
+// begin notes a blob that the node lacks. Its user is remembered at once, since a peer may list it as soon as it is there.
+func (c *charge) begin(digest content.Digest, bytes int64) {
+	c.blobs = append(c.blobs, additions.Blob{Digest: digest, Bytes: bytes})
+	c.accounts.remember(digest, c.user)
 }
 
 // add counts bytes and has store write them, unless there is no room for those of this user.
@@ -162,7 +146,7 @@ func (c *charge) add(bytes int64, store func() error) error {
 			verdict = c.judge(tally, c.user, bytes, room)
 		}
 		if verdict == shares.Taken {
-			tally.Add(c.user, c.stamp, bytes)
+			tally.Add(c.user, bytes)
 			a.pending, c.bytes = a.pending+bytes, c.bytes+bytes
 		}
 	})
@@ -177,17 +161,21 @@ func (c *charge) add(bytes int64, store func() error) error {
 	}
 }
 
-// end returns err, and takes back the charge of a write that has failed.
+// end returns err. It logs the charge, or takes it back if the write has failed.
 func (c *charge) end(err error) error {
-	if err != nil && c.bytes > 0 {
-		c.accounts.change(func(tally *shares.Tally) { tally.Add(c.user, c.stamp, -c.bytes) })
+	if err != nil {
+		c.accounts.change(func(tally *shares.Tally) { tally.Add(c.user, -c.bytes) })
+	} else if c.user != "" && len(c.blobs) > 0 {
+		_ = c.accounts.log.Add(c.user, c.stamp, c.blobs) // keepSaved tells of such a disk
 	}
 	return err
 }
 
 // metered returns fill for a writer that charges each piece as it comes, since only then is its packed size known.
-func (c *charge) metered(fill func(chunk.Writer) error) func(chunk.Writer) error {
+func (c *charge) metered(digest content.Digest, fill func(chunk.Writer) error) func(chunk.Writer) error {
 	return func(w chunk.Writer) error {
+		c.begin(digest, 0)
+		defer func() { c.blobs[0].Bytes = c.bytes }()
 		if err := c.add(0, func() error { return nil }); err != nil {
 			return err
 		}

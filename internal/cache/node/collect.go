@@ -78,7 +78,7 @@ func (n *node) collect(ctx context.Context, from time.Time, arrived *arrival) {
 		began := time.Now()
 		err := n.blobs.Collect(ctx, horizon)
 		if err == nil {
-			n.accounts.expire(horizon)
+			err = n.accounts.sweep(horizon, n.stillHolds)
 		}
 		rested = time.Now().Add(max(shedRest, restFactor*time.Since(began)))
 		if collected, again = horizon, (time.Time{}); err != nil || n.nearlyFull() {
@@ -88,4 +88,9 @@ func (n *node) collect(ctx context.Context, from time.Time, arrived *arrival) {
 			slog.Warn("collection is held up", "error", err)
 		}
 	}
+}
+
+// stillHolds is for a blob that was added before the horizon. In a bucket, its object has gone with its generation.
+func (n *node) stillHolds(digest content.Digest) bool {
+	return n.store != nil && n.store.ReadableSizes([]content.Stamp{{Digest: digest}}, false)[0] >= 0
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
-	"github.com/quarrylabs/quarry/internal/cache/shares"
+	"github.com/quarrylabs/quarry/internal/cache/node/additions"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -40,8 +40,8 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 	for _, ref := range large {
 		copies.Go(func() error {
 			fill := func(w chunk.Writer) error { return r.peers.CopyPacked(ctx, ref, w) }
-			c := &charge{accounts: r.accounts, user: r.accounts.adderOf(ref), stamp: stamps[ref.Digest]}
-			return r.noteRoom(c.end(r.store.PutLarge(ref, c.stamp, storage.Background, c.metered(fill))))
+			c := &charge{accounts: r.accounts, user: r.accounts.adderOf(ref.Digest), stamp: stamps[ref.Digest]}
+			return r.noteRoom(c.end(r.store.PutLarge(ref, c.stamp, storage.Background, c.metered(ref.Digest, fill))))
 		})
 	}
 	return copies.Wait()
@@ -75,21 +75,25 @@ func (r *repairer) copySmall(ctx context.Context, refs []content.Ref, stamps con
 }
 
 func (r *repairer) putCopies(blobs []storage.Blob) error {
-	count := func(sign int64) {
-		r.accounts.change(func(tally *shares.Tally) {
-			for _, blob := range blobs {
-				user := r.accounts.adderOf(content.Ref{Digest: blob.Digest, Size: int64(blob.Size)})
-				tally.Add(user, blob.Stamp, sign*int64(len(blob.Data)))
-			}
-		})
-	}
 	if len(blobs) == 0 {
 		return nil
 	}
-	count(+1)
-	err := r.store.Put(blobs, storage.Background)
-	if err != nil {
-		count(-1)
+	type account struct {
+		user  string
+		stamp content.Period
 	}
-	return err
+	added := map[account][]additions.Blob{}
+	for _, blob := range blobs {
+		if !r.store.Has(content.Ref{Digest: blob.Digest, Size: int64(blob.Size)}) {
+			a := account{r.accounts.adderOf(blob.Digest), blob.Stamp}
+			added[a] = append(added[a], additions.Blob{Digest: blob.Digest, Bytes: int64(len(blob.Data))})
+		}
+	}
+	if err := r.store.Put(blobs, storage.Background); err != nil {
+		return err
+	}
+	for a, blobs := range added {
+		r.accounts.record(a.user, a.stamp, blobs)
+	}
+	return nil
 }

@@ -82,10 +82,7 @@ func (n *node) takeUpload(ctx context.Context, first *wire.WriteLargeRequest) *t
 		Size: first.GetSize()}, priorityOf(first.GetBulk())
 	name := uploadName{rpc.Caller(ctx).Name, cmp.Or(first.GetUpload(), rand.Uint64()), ref}
 	return n.uploads.take(ctx, name, period, func(ctx context.Context, fill func(chunk.Writer) error) error {
-		return charge.end(n.blobs.WriteLarge(ctx, ref, charge.stamp, priority, charge.metered(func(w chunk.Writer) error {
-			n.accounts.remember(ref, charge.user)
-			return fill(w)
-		})))
+		return charge.end(n.blobs.WriteLarge(ctx, ref, charge.stamp, priority, charge.metered(ref.Digest, fill)))
 	})
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"path"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -40,7 +41,11 @@ func (n *node) Report(_ context.Context, scrape monitor.Scrape) {
 	scrape.Flag("quarry_cache_synced", "Whether the node holds all that it should.", n.synced())
 	scrape.Flag("quarry_cache_full", "Whether it has no room for new builds.", n.nearlyFull())
 	scrape.Gauge("quarry_cache_damaged_blobs", "Blobs that failed their checksum, and are not yet replaced.", float64(n.blobs.DamagedCount()))
+	added := map[string]int64{}
 	for user, bytes := range n.accounts.largest(reportedUsers) {
+		added[strings.ToValidUTF8(user, "?")] += bytes
+	}
+	for user, bytes := range added {
 		const help = "What the users who have added most have added to it, and has not been collected."
 		scrape.Gauge("quarry_cache_added_bytes", help, float64(bytes), monitor.Label{Name: "user", Value: user})
 	}

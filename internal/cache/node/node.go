@@ -171,6 +171,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	owner.save(fs, config.Dir)
 	n.accounts = openAccounts(fs, config.Dir, n.room)
+	defer n.accounts.log.Close()
 	if n.ledgers, err = openLedgers(fs, config.Dir, owner.Cluster); err != nil {
 		return err
 	}

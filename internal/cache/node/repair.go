@@ -113,7 +113,7 @@ func (r *repairer) list(ctx context.Context, peer string, task repair.Task) (*re
 	}
 	for i, number := range response.GetAddedBy() {
 		if users := response.GetUsers(); i < len(refs) && number > 0 && int(number) <= len(users) {
-			r.accounts.remember(refs[i], string(users[number-1]))
+			r.accounts.remember(refs[i].Digest, string(users[number-1]))
 		}
 	}
 	// So a node that no scheduler can reach still gives receipts that count.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -167,11 +168,20 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 	}, nil
 }
 
+// Added implements wire.CacheServer.
+func (n *node) Added(context.Context, *wire.AddedRequest) (*wire.AddedResponse, error) {
+	response := &wire.AddedResponse{Bucket: n.bucket != nil}
+	for user, bytes := range n.accounts.largest(math.MaxInt) {
+		response.Users, response.Bytes = append(response.Users, []byte(user)), append(response.Bytes, bytes)
+	}
+	return response, nil
+}
+
 // addersOf returns the users of a ListResponse, and which of them has added each blob.
 func (n *node) addersOf(refs []content.Ref) (users [][]byte, addedBy []uint32) {
 	numbers := map[string]uint32{}
 	for i, ref := range refs {
-		if user := n.accounts.adderOf(ref); user != "" {
+		if user := n.accounts.adderOf(ref.Digest); user != "" {
 			if numbers[user] == 0 {
 				users, numbers[user] = append(users, []byte(user)), uint32(len(users)+1)
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/node/additions"
 	"github.com/quarrylabs/quarry/internal/cache/shares"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -67,13 +68,12 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	for i, size := range request.GetSizes() {
 		blobs[i].Size = int(size)
 	}
-	var added int64
 	for _, blob := range blobs {
-		if ref := (content.Ref{Digest: blob.Digest, Size: int64(blob.Length())}); n.store == nil || !n.store.Has(ref) {
-			added += int64(len(blob.Data))
-			n.accounts.remember(ref, charge.user)
+		if !n.counted(content.Ref{Digest: blob.Digest, Size: int64(blob.Length())}) {
+			charge.begin(blob.Digest, int64(len(blob.Data)))
 		}
 	}
+	added := additions.Sum(charge.blobs)
 	if added == 0 { // so a build that stores nothing new is never refused
 		charge.judge = nil
 	}
@@ -82,6 +82,14 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		return nil, toStatus(err)
 	}
 	return n.receipt(period), nil
+}
+
+// counted reports whether a blob is known to be there. It is not worth a question to a bucket.
+func (n *node) counted(ref content.Ref) bool {
+	if n.store == nil {
+		return n.accounts.adderOf(ref.Digest) != ""
+	}
+	return n.store.Has(ref)
 }
 
 // fitInBatch reports whether those can be the sizes of a write's blobs. It bounds the work of unpacking them.

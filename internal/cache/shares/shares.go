@@ -2,18 +2,15 @@
 // takes when it runs short. It has no I/O, clock or goroutine.
 //
 // Nothing is dropped to make room, so a user who floods must be stopped while there is still some for the others.
-// A user is stopped who has added more than an equal share, and also more than twice the room that is left. So one user
-// leaves a third of the node to the others, and as it fills further, the largest of the rest is stopped next. One of
-// two users leaves half, which is the other's share. See journal/shares-of-the-cache.md.
+// A user beyond an equal share is stopped while any one other user, or a newcomer, can still fill an equal share, and
+// while the room that is left is half of what that user has. As the node fills further, the largest of the rest is
+// stopped next. See journal/shares-of-the-cache.md.
 package shares
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // mostPerFree is how many bytes a user beyond an equal share may have for each that is free.
@@ -24,6 +21,9 @@ type Room struct {
 	Free int64 // until it takes no write at all
 	Kept int64 // so much of that is meant for builds that have been accepted
 }
+
+// last returns the room that no new build gets.
+func (r Room) last() int64 { return r.Kept / 4 }
 
 // A Verdict says whether a write is taken.
 type Verdict uint8
@@ -37,62 +37,25 @@ const (
 	OverShare
 )
 
-// A Row has the bytes that a user has added with one stamp. They count until that is collected.
-type Row struct {
-	User  []byte         `json:"user"`
-	Stamp content.Period `json:"stamp"`
-	Bytes int64          `json:"bytes"`
-}
-
-type key struct {
-	user  string
-	stamp content.Period
-}
-
 // A Tally is ready at its zero value.
 type Tally struct {
-	rows   map[key]int64
 	byUser map[string]int64
 	total  int64
 }
 
 // Add counts bytes, or with a negative number takes them back. Those of no user are not counted.
-func (t *Tally) Add(user string, stamp content.Period, bytes int64) {
+func (t *Tally) Add(user string, bytes int64) {
 	if user == "" {
 		return
 	}
-	if t.rows == nil {
-		t.rows, t.byUser = map[key]int64{}, map[string]int64{}
+	if t.byUser == nil {
+		t.byUser = map[string]int64{}
 	}
-	row := key{user, stamp}
-	bytes = max(bytes, -t.rows[row])
+	bytes = max(bytes, -t.byUser[user])
 	t.total += bytes
-	if t.rows[row] += bytes; t.rows[row] == 0 {
-		delete(t.rows, row)
-	}
 	if t.byUser[user] += bytes; t.byUser[user] == 0 {
 		delete(t.byUser, user)
 	}
-}
-
-// Expire forgets the bytes that were stamped before horizon.
-func (t *Tally) Expire(horizon content.Period) {
-	for row, bytes := range t.rows {
-		if row.stamp < horizon {
-			t.Add(row.user, row.stamp, -bytes)
-		}
-	}
-}
-
-// Rows returns all that is counted, in order.
-func (t *Tally) Rows() (rows []Row) {
-	for row, bytes := range t.rows {
-		rows = append(rows, Row{[]byte(row.user), row.stamp, bytes})
-	}
-	slices.SortFunc(rows, func(a, b Row) int {
-		return cmp.Or(bytes.Compare(a.User, b.User), cmp.Compare(a.Stamp, b.Stamp))
-	})
-	return rows
 }
 
 // Of returns what a user has added.
@@ -108,11 +71,11 @@ func (t *Tally) Largest() []string {
 // ForNewBuild judges bytes that are for no accepted build. Of the kept room, only users within their share get any.
 func (t *Tally) ForNewBuild(user string, bytes int64, room Room) Verdict {
 	free := room.Free - bytes
-	over, alone := t.isOver(user, bytes, free-room.Kept)
+	over, alone := t.isOver(user, bytes, room, room.Kept, room.Kept)
 	switch {
 	case over && !alone:
 		return OverShare
-	case over, free < room.Kept/4, user == "" && free < room.Kept:
+	case over, free < room.last(), user == "" && free < room.Kept:
 		return NoRoom
 	}
 	return Taken
@@ -122,7 +85,7 @@ func (t *Tally) ForNewBuild(user string, bytes int64, room Room) Verdict {
 // A lone user leaves half of that to whoever comes next.
 func (t *Tally) ForAcceptedBuild(user string, bytes int64, room Room) Verdict {
 	free := room.Free - bytes
-	over, alone := t.isOver(user, bytes, free)
+	over, alone := t.isOver(user, bytes, room, 0, room.last())
 	switch {
 	case user == "":
 		return Taken
@@ -134,14 +97,31 @@ func (t *Tally) ForAcceptedBuild(user string, bytes int64, room Room) Verdict {
 	return Taken
 }
 
-// isOver takes the room that is left once the user has added those bytes.
-func (t *Tally) isOver(user string, bytes, left int64) (over, alone bool) {
+// isOver reports whether a user who adds those bytes is beyond an equal share, and leaves too little. Of the room that
+// is then free, the user's kind of build may use all but keptFromUser, and others' new builds all but keptFromOthers.
+func (t *Tally) isOver(user string, bytes int64, room Room, keptFromUser, keptFromOthers int64) (over, alone bool) {
 	own, users := t.byUser[user], int64(len(t.byUser))
 	if own == 0 {
 		users++
 	}
 	own += bytes
-	return own > (t.total+bytes+left)/users && own > min(users-1, mostPerFree)*left, users == 1
+	left := room.Free - bytes - keptFromUser
+	if own <= (t.total+room.Free-keptFromUser)/users {
+		return false, users == 1
+	}
+	return own > mostPerFree*left || room.Free-bytes-keptFromOthers <= t.mostOwed(user, users, room), users == 1
+}
+
+// mostOwed returns the most that one other of so many users, or a newcomer, lacks of an equal share.
+func (t *Tally) mostOwed(user string, users int64, room Room) int64 {
+	all := t.total + room.Free - room.Kept
+	owed := all / (users + 1)
+	for other, bytes := range t.byUser {
+		if other != user {
+			owed = max(owed, all/users-bytes)
+		}
+	}
+	return owed
 }
 
 // Refused returns the users for whose new builds there is no room, from the one who has added most,

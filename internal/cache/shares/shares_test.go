@@ -2,10 +2,12 @@ package shares_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/shares"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 const size, kept = 12_000, 400
@@ -21,7 +23,7 @@ func (n *node) room() shares.Room { return shares.Room{Free: size - n.used, Kept
 // fill adds at most so many bytes, and returns how many it was let.
 func (n *node) fill(user string, most int64, judge func(string, int64, shares.Room) shares.Verdict) (added int64) {
 	for ; added < most && judge(user, 1, n.room()) == shares.Taken; added++ {
-		n.Add(user, 1, 1)
+		n.Add(user, 1)
 		n.used++
 	}
 	return added
@@ -86,15 +88,40 @@ func TestALoneUserMayFillANodeButLeavesANewcomerSomeRoom(t *testing.T) {
 	}
 }
 
-func TestBytesCountUntilTheirStampIsCollected(t *testing.T) {
-	var tally shares.Tally
-	tally.Add("ada", 3, 10)
-	tally.Add("ada", 5, 1)
-	tally.Add("bob", 3, 7)
-	tally.Add("", 5, 100)
-	tally.Expire(4)
-	tally.Add("ada", 3, -10) // a write that fails after that
-	if rows := tally.Rows(); len(rows) != 1 || tally.Of("ada") != 1 || !slices.Equal(tally.Largest(), []string{"ada"}) {
-		t.Errorf("got %v", rows)
+// Whatever the others have, a write beyond an equal share leaves each of them, and a newcomer, room for a whole share.
+func TestAFloodLeavesTheRestOfAnyOthersShare(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		users, victim := 2+random.Int64N(6), []string{"0", "newcomer"}[random.IntN(2)]
+		var n node
+		for i := range users - 1 {
+			n.Add(fmt.Sprint(i), 1+random.Int64N((size-kept)/users))
+			n.used += n.Of(fmt.Sprint(i))
+		}
+		flood := n.fill("hog", size, n.ForNewBuild) + n.fill("hog", size, n.ForAcceptedBuild)
+		if flood <= size/users {
+			continue
+		} else if victim == "newcomer" {
+			users++
+		}
+		if rest := (size-kept)/users - n.Of(victim); n.fill(victim, rest, n.ForNewBuild) < rest {
+			t.Fatalf("of %d users, %s got only %d beside a flood of %d", users, victim, n.Of(victim), flood)
+		}
+	}
+}
+
+func TestEveryUserCanFillAnEqualShareInAnyOrder(t *testing.T) {
+	testkit.KnownLimit(t, "shares-already-taken", "less than an equal share")
+	for name, known := range map[string][]string{"after a lone user": {"ada"}, "all at once": {"ada", "bob", "eve"}} {
+		var n node
+		for _, user := range known[1:] {
+			n.fill(user, 1, n.ForNewBuild)
+		}
+		n.fill("hog", size, n.ForNewBuild)
+		for _, user := range known {
+			if share := (size - kept) / int64(len(known)+1); n.fill(user, share, n.ForNewBuild) < share-1 {
+				t.Errorf("%s, %s got %d, which is less than an equal share", name, user, n.Of(user))
+			}
+		}
 	}
 }
