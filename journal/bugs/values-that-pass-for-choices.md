@@ -48,3 +48,7 @@ The reading fails for a command that is in no script that Quarry can find: one t
 Expat, libuv, zlib and RocksDB were each configured with two to four options, then given one more, and then two more by two commands. The home changed before each build, and `~/bin` was in `PATH`. Only the target `help` was built, so this tried the generator's check alone.
 
 One of the twelve builds was refused: zlib's, after two commands of which one gave `CMAKE_C_FLAGS`. Its tests' script forces that setting to a saved value, which could be any. RocksDB's `BUILD_DATE` was kept with its default, and stopped nothing. It costs RocksDB one more configuration whenever its generator is tried.
+
+## Two runs in one tick
+
+`option_that_was_on_between_builds` failed now and then, and first got a sleep of 20 ms. That hid a wrong answer: a second run that began in the tick of the first change was taken for the first. Equal times now count as two runs, and the sleep is gone. From Linux 6.13 on the link gets a finer time than the run's beginning, so one run is still told. On an older kernel, a project that configures within one tick can be refused once for a single `-D`.

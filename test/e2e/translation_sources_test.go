@@ -166,7 +166,8 @@ func TestTranslatedMakeRemakesMoreKindsOfProduct(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			files["v/in"], files["v/d/out"] = "new", cmp.Or(files["v/d/out"], "\x7fELF")
-			suiteCase{cmake: remakes + findsNew, files: files, prepare: "echo >>v/d/out; echo >>v/in", tests: "a"}.check(t)
+			const edits = "echo >>v/d/out; echo >>v/in; echo >>v/sdk.a" // so that make would replace it
+			suiteCase{cmake: remakes + findsNew, files: files, prepare: edits, tests: "a"}.check(t)
 		})
 	}
 }
@@ -213,4 +214,45 @@ func TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother(t *testing.T) {
 		cmake: "file(COPY v/old/ v/new/ DESTINATION res)\nexecute_process(COMMAND ninja -h)" + findsNew,
 		files: names{"v/old/f": "old", "v/new/f": "new", "v/Makefile": ""}, tests: "a",
 	}.check(t)
+}
+
+// Real make is asked too, in a copy that keeps the times.
+func TestTranslatedMakeReplacesNoProgramThatAloneWasEdited(t *testing.T) {
+	const later = "touch -d '+1 hour' "
+	for name, c := range map[string]struct{ prepare, makeLeaves, failure string }{
+		"edited before init": {prepare: "printf mine >>v/d/out; " + later + "v/d/out", makeLeaves: "mine"},
+		"edited after init":  {prepare: later + "v/d/out", makeLeaves: "mine", failure: "the command would replace"},
+		"outdated":           {prepare: later + "v/in", makeLeaves: "new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/make")
+			w := suiteCase{
+				cmake: remakes, prepare: "rm build.json; " + c.prepare,
+				files: names{"v/Makefile": "d/out: in; cp in $@", "v/in": "new", "v/d/out": "\x7fELF"},
+			}.write(t)
+			if w.Quarry("init", "-C", "p").Expect(t, 0); c.failure != "" {
+				w.Shell("cd p; printf mine >>v/d/out; " + later + "v/d/out")
+			}
+			contains(t, "what make leaves", w.Shell("cp -a p/v v; make -sC v; cat v/d/out"), c.makeLeaves)
+			if c.failure != "" {
+				contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message, c.failure)
+				return
+			}
+			w.Build("p/build.json^build-directory", "-o", "out")
+			equal(t, "the program", w.Read("out/build-directory/res"), w.Read("v/d/out"))
+		})
+	}
+}
+
+func TestTranslatedMakeKeepsAProgramThatWasEditedAfterItsSource(t *testing.T) {
+	testkit.KnownLimit(t, "translation-edited-program", "the edit is lost")
+	testkit.Need(t, "/usr/bin/make")
+	w := suiteCase{
+		cmake: remakes, prepare: "echo >>v/in; printf mine >>v/d/out; touch -d '+1 hour' v/d/out",
+		files: names{"v/Makefile": "d/out: in; cp in $@", "v/in": "new", "v/d/out": "\x7fELF"},
+	}.write(t)
+	if w.Quarry("build", "p/build.json^build-directory", "-o", "out").Code == 0 &&
+		!strings.Contains(w.Read("out/build-directory/res"), "mine") {
+		t.Error("the edit is lost")
+	}
 }

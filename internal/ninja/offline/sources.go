@@ -242,7 +242,15 @@ func (t *trial) isProduct(path Path, file string) bool {
 	if t.remade[path] || isCompiled(string(path)) || slices.ContainsFunc(t.outputs, isOutput) {
 		return true
 	}
-	return isProgram(file)
+	return isProgram(file) && !t.isEditedAlone(path)
+}
+
+// isEditedAlone reports whether a program has changed since the record, while all that it may be made from is as
+// recorded. No run of make explains that.
+func (t *trial) isEditedAlone(program Path) bool {
+	return t.record.rankOf(program) == edited && !slices.ContainsFunc(t.sources(), func(path Path) bool {
+		return t.start[path].kind.IsRegular() && path != program && t.record.rankOf(path) <= unrecorded
+	})
 }
 
 func isProgram(file string) bool {

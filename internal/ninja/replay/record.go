@@ -139,8 +139,14 @@ func (g *Generator) SinceCheck(dir string, ended int64) (changedOnce, ranOnce bo
 		first = max(first, link.Changed)
 	}
 	began := disk.Born(path.Join(dir, "CMakeFiles/pkgRedirects")) // see RanOnce
-	ranOnce = g.RanOnce(dir) || began != 0 && began <= first
-	return ranOnce || disk.StatOf(path.Join(dir, cmakeCache)).Modified <= first, ranOnce
+	ranOnce = g.RanOnce(dir) || began != 0 && began < first
+	return ranOnce || hasChangedOnce(first, began, disk.StatOf(path.Join(dir, cmakeCache)).Modified), ranOnce
+}
+
+// hasChangedOnce takes the times of the first change, of the last run's beginning, and of the present cache.
+// If all three are one tick of the clock, that may have held two runs.
+func hasChangedOnce(first, began, written int64) bool {
+	return written < first || written == first && began != first
 }
 
 func (g *Generator) isCopied(dir string) bool {
