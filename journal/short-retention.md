@@ -21,10 +21,22 @@ A *brief* build counts as accepted up to seven periods earlier. By arithmetic, t
 - **The first period still retains nothing.** That saving went by the number 0. Now the calendar says that it is the first period, until a brief build comes. The builds accepted before that still retain backdated entries. At first only the founding leader knew this, in its memory. The stand-ins of `load` store no outputs, so their builds failed after any restart.
 - **The client asks the leader before it uploads,** if the build has `--retain` or is at `batch`. It knows neither the setting nor the calendar. I first meant the cache nodes to choose the earliest stamp, and the evaluation to raise it. But a build that was cancelled before that would have had to hold up all collection for its whole time.
 
+## Bytes that are lost, and come back briefly
+
+"A stamp never falls" fails when the cache loses all copies of a blob, and a brief build writes the same bytes. That loss is beyond the promises, but a *later* build is not. Its scheduler remembered the blob as stamped, its last look found the blob there, and so it reported an output that went two periods later. Without the brief build, that look would have found the loss and rerun the step. Two tests reproduced it: one with a wiped disk and an output, and one with a bucket and a detached build's source.
+
+| option | why not |
+| --- | --- |
+| A node that has lost its disk backdates nothing to before that time | The loss of one disk would keep all brief builds for the full time, for a week. And nobody hears of a deletion from a bucket. |
+| Forget all stamps when a cache node restarts | Each restart would cost each scheduler 80,000 look-ups, and it misses the bucket too. |
+| Make the last look a `Retain` | It needs two nodes where one did, and writes to a bucket what a reader need not. |
+| **Whoever finds a blob also learns whether its stamp is early** | Chosen. The node's answer names those, and the asker retains them. It costs no round trip and no write when nothing was lost. |
+
+So a brief build can no longer turn "missing" into "kept" for anybody: `Terms.Relying` is set for each look of an evaluation, and for the look at the sources of a build with `--key` or `--detach`. What a scheduler remembers of such looks now says for which period they were made. A blob that a large build [never looks for](bugs/lost-intermediate-output.md) stays as lost as it was, whether or not a brief build or a builder's own cache had a copy for a while.
+
 ## Limits
 
 - Merged directories, timelines and the logs of failed steps keep their full stamps. They are small, and other builds share them without a word to the cache.
-- If two cache nodes lose a blob of the present period, and a brief build stores the same bytes, a scheduler may still take it for fully stamped until the period ends. A rerun is never backdated, so this takes another step or a source with those bytes.
 - In a bucket, a reader looks for a backdated blob in the two latest folders first, and so makes a few more requests.
 
 ## An old fault that it showed

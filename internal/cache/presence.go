@@ -31,19 +31,37 @@ func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, 
 		}
 	}
 	doubted := content.PresumptionOf(ctx) != nil
-	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs, doubted: doubted}, scrutiny{})
+	how := scrutinyOf(ctx)
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs, doubted: doubted}, how)
 	if err != nil {
 		return nil, err
 	}
+	var early []content.Ref
 	for i, o := range outcomes {
 		if sizes[places[i]] = o.value; !o.held {
 			sizes[places[i]] = -1
+		} else if how.isEarly(refs[i].Digest) {
+			early = append(early, content.Ref{Digest: refs[i].Digest, Size: o.value})
 		}
 	}
-	return sizes, nil
+	if len(early) == 0 {
+		return sizes, nil
+	}
+	_, missing, err := c.Retain(ctx, distinct(early))
+	gone := map[content.Digest]bool{}
+	for _, ref := range missing {
+		gone[ref.Digest] = true
+	}
+	for i, digest := range digests {
+		if gone[digest] {
+			sizes[i] = -1
+		}
+	}
+	return sizes, err
 }
 
 // Glance asks one owner of each blob, once, and returns the blobs that it lacks. Another node may have those.
+// For a caller with content.Terms.Relying, a copy with an earlier stamp counts as none.
 func (c *Client) Glance(ctx context.Context, digests []content.Digest) (unseen []content.Digest, _ error) {
 	refs := make([]content.Ref, 0, len(digests))
 	for _, digest := range digests {
@@ -51,9 +69,10 @@ func (c *Client) Glance(ctx context.Context, digests []content.Digest) (unseen [
 			refs = append(refs, content.Ref{Digest: digest})
 		}
 	}
-	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Check, refs: refs, glancing: true}, scrutiny{})
+	how := scrutinyOf(ctx)
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Check, refs: refs, glancing: true}, how)
 	for i, o := range outcomes {
-		if !o.held {
+		if !o.held || how.isEarly(refs[i].Digest) {
 			unseen = append(unseen, refs[i].Digest)
 		}
 	}
@@ -80,6 +99,23 @@ type scrutiny struct {
 	marked, verify, uploading bool
 	// unread, if not nil, is told of each copy that cannot be read for now.
 	unread func(node string, digest content.Digest)
+	// early, if not nil, gets the digest of each copy whose stamp is earlier than the caller's terms call for.
+	early *sync.Map
+}
+
+// scrutinyOf is that of a caller who asks for no receipts.
+func scrutinyOf(ctx context.Context) (how scrutiny) {
+	if content.TermsOf(ctx).Relying {
+		how.early = new(sync.Map)
+	}
+	return how
+}
+
+func (s scrutiny) isEarly(digest content.Digest) (early bool) {
+	if s.early != nil {
+		_, early = s.early.Load(digest)
+	}
+	return early
 }
 
 // absent returns the blobs that a quorum does not vouch for, and collects receipts for the others.
@@ -108,8 +144,13 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			}
 			response, err := f.node.Has(ctx, &wire.HasRequest{
 				Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading,
-				Backdate: backdate,
+				Backdate: backdate, TellEarly: how.early != nil,
 			})
+			for _, i := range response.GetEarly() {
+				if how.early != nil && int(i) < len(f.Blobs) {
+					how.early.Store(batches[index][f.Blobs[i]].Digest, nil)
+				}
+			}
 			a := answer[int64]{
 				values: response.GetSizes(), incarnation: response.GetIncarnation(),
 				period: content.Period(response.GetPeriod()), tally: response.GetTally(),

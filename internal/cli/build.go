@@ -138,7 +138,9 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	return withClient(b.stderr, func(farm *client.Client) error {
 		seal := client.Seal
 		if b.isFinal() {
-			seal = farm.SealFinal
+			seal = func(ctx context.Context, source client.Source) (*client.Sealed, error) {
+				return farm.SealFinal(ctx, source, b.options)
+			}
 		}
 		sealed, err := b.seal(ctx, source, seal)
 		if err != nil {

@@ -11,13 +11,13 @@ import (
 )
 
 // backdate returns the content.Terms.Backdate of the sources. A leader of 0.9 keeps all for the retention time.
-func (s *submission) backdate(ctx context.Context) (period content.Period, err error) {
-	if s.options.Retain == 0 && s.options.Priority != wire.Batch {
+func (c *Client) backdate(ctx context.Context, options Options) (period content.Period, err error) {
+	if options.Retain == 0 && options.Priority != wire.Batch {
 		return 0, nil
 	}
-	request := &wire.SubmitRequest{Retain: s.options.Retain.Microseconds()}
-	request.Request = &wire.BuildRequest{Priority: s.options.Priority}
-	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+	request := &wire.SubmitRequest{Retain: options.Retain.Microseconds()}
+	request.Request = &wire.BuildRequest{Priority: options.Priority}
+	err = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
 		response, err := unary(ctx, scheduler.Backdate, request)
 		if period = content.Period(response.GetPeriod()); status.Code(err) == codes.Unimplemented {
 			return nil

@@ -3,8 +3,9 @@ package client
 // This file looks for each source of a build that cannot be submitted again, past the marks that an upload trusts.
 // Each blob costs a bucket a request: see journal/bugs/marks-over-lost-sources.md.
 //
-// Invariant: before such a build is offered, this command has found or written each of its blobs. To keep that out
-// of the wait, it asks about a directory's files as soon as those are hashed. See journal/keyed-builds.md.
+// Invariant: before such a build is offered, this command has found or written each of its blobs, with the stamp
+// that the build needs. To keep that out of the wait, it asks about a directory's files as soon as those are hashed.
+// See journal/keyed-builds.md.
 
 import (
 	"context"
@@ -27,6 +28,7 @@ const (
 // A search asks the cache about all blobs of one recipe.
 type search struct {
 	store                 store
+	backdate              func() (content.Period, error) // of the build
 	following, completing sync.WaitGroup
 	covered               map[content.Digest]bool // the directories that were followed, with all that is below them
 	recipe                content.Ref             // once it is sealed
@@ -36,15 +38,15 @@ type search struct {
 	unseen []content.Digest
 }
 
-func (c *Client) newSearch() *search {
-	s := &search{store: c.store, covered: map[content.Digest]bool{}}
+func (c *Client) newSearch(backdate func() (content.Period, error)) *search {
+	s := &search{store: c.store, backdate: backdate, covered: map[content.Digest]bool{}}
 	s.questions.SetLimit(mostQuestions)
 	return s
 }
 
-// SealFinal is Seal for a build that will be submitted as Options.Final.
-func (c *Client) SealFinal(ctx context.Context, source Source) (*Sealed, error) {
-	s := c.newSearch()
+// SealFinal is Seal for a build that will be submitted as Options.Final, with those options.
+func (c *Client) SealFinal(ctx context.Context, source Source, options Options) (*Sealed, error) {
+	s := c.newSearch(sync.OnceValues(func() (content.Period, error) { return c.backdate(ctx, options) }))
 	sealed := &Sealed{source: source, search: s}
 	snapshot, err := checkout.SealWatched(ctx, source.File, func(progress *checkout.Progress) {
 		s.following.Go(func() { s.follow(ctx, progress) })
@@ -94,9 +96,11 @@ func (s *search) complete(ctx context.Context, sealed *Sealed) {
 }
 
 func (s *search) ask(ctx context.Context, digests []content.Digest) {
-	unseen, err := s.store.Glance(ctx, digests)
-	if err != nil { // the closer look reports what is wrong with the cache
-		unseen = digests
+	unseen := digests // after an error, the closer look reports what is wrong
+	if backdate, err := s.backdate(); err == nil {
+		if lacking, err := s.store.Glance(content.Relying(ctx, backdate), digests); err == nil {
+			unseen = lacking
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -107,7 +111,7 @@ func (s *search) ask(ctx context.Context, digests []content.Digest) {
 func (c *Client) mendSources(ctx context.Context, sealed *Sealed, upload *content.Upload) error {
 	s := sealed.search
 	if sealed.search = nil; s == nil || s.recipe != sealed.recipe { // a later upload gets a new search
-		s = c.newSearch()
+		s = c.newSearch(func() (content.Period, error) { return upload.Backdate, nil })
 		s.complete(ctx, sealed)
 	}
 	s.completing.Wait()
@@ -116,7 +120,7 @@ func (c *Client) mendSources(ctx context.Context, sealed *Sealed, upload *conten
 		return nil
 	}
 	// A wrong miss costs only a closer look, so no silent node is waited for.
-	sizes, err := c.store.Sizes(content.WithPresumption(ctx, new(content.Presumption)), doubtful)
+	sizes, err := c.store.Sizes(content.WithPresumption(content.Relying(ctx, upload.Backdate), new(content.Presumption)), doubtful)
 	if err == nil && slices.Contains(sizes, -1) {
 		_, err = c.Restore(ctx, sealed)
 	}

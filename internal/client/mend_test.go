@@ -49,7 +49,7 @@ func TestAFinalBuildLooksForEveryBlob(t *testing.T) {
 				}
 				f.write(fmt.Sprint(dir, "/", i), fmt.Sprint(i))
 			}
-			seal := f.SealFinal
+			seal := func(ctx context.Context, source Source) (*Sealed, error) { return f.SealFinal(ctx, source, Options{}) }
 			if how == "afterwards" {
 				seal = Seal
 			}

@@ -173,7 +173,7 @@ func (s *submission) run(ctx context.Context) error {
 // offer gets the build accepted or refused, uploading again while its receipts are stale.
 func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, err error) {
 	var past staleness
-	backdate, err := s.backdate(ctx)
+	backdate, err := s.client.backdate(ctx, s.options)
 	if err != nil {
 		return nil, err
 	}

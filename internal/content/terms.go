@@ -9,6 +9,9 @@ type Terms struct {
 	// Backdate, unless it is 0, stands for the present period in stamps and marks, so that the blobs go sooner.
 	// Whoever relies on them for longer must retain them.
 	Backdate Period
+	// Relying says that the caller will count on the blobs that Sizes finds, which therefore retains any with an
+	// earlier stamp. Knowing that it was once stamped is not enough: it may have been lost, and written again backdated.
+	Relying bool
 }
 
 type termsKey struct{}
@@ -18,9 +21,16 @@ func WithTerms(ctx context.Context, terms Terms) context.Context {
 	return context.WithValue(ctx, termsKey{}, terms)
 }
 
-// Backdated is WithTerms that keeps the user.
+// Backdated changes only the Terms' Backdate.
 func Backdated(ctx context.Context, period Period) context.Context {
-	return WithTerms(ctx, Terms{TermsOf(ctx).User, period})
+	terms := TermsOf(ctx)
+	terms.Backdate = period
+	return WithTerms(ctx, terms)
+}
+
+// Relying is Backdated that also sets Terms.Relying.
+func Relying(ctx context.Context, backdate Period) context.Context {
+	return WithTerms(ctx, Terms{User: TermsOf(ctx).User, Backdate: backdate, Relying: true})
 }
 
 // TermsOf returns a call's Terms, which are zero by default.

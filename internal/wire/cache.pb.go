@@ -313,7 +313,9 @@ type HasRequest struct {
 	// The asker would shed these blobs. Count only those that the node owns, and only under the list with this revision.
 	OwnedUnder *uint64 `protobuf:"varint,21,opt,name=owned_under,json=ownedUnder,proto3,oneof" json:"owned_under,omitempty"`
 	// With `receipt`: stamp with this period, if it is not 0 and earlier than the present. See content.Terms.
-	Backdate      uint32 `protobuf:"varint,22,opt,name=backdate,proto3" json:"backdate,omitempty"`
+	Backdate uint32 `protobuf:"varint,22,opt,name=backdate,proto3" json:"backdate,omitempty"`
+	// Without `receipt`: name the blobs that are here, and whose stamp a receipt would raise.
+	TellEarly     bool `protobuf:"varint,23,opt,name=tell_early,json=tellEarly,proto3" json:"tell_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,13 @@ func (x *HasRequest) GetBackdate() uint32 {
 	return 0
 }
 
+func (x *HasRequest) GetTellEarly() bool {
+	if x != nil {
+		return x.TellEarly
+	}
+	return false
+}
+
 type HasResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sizes         []int64                `protobuf:"zigzag64,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`     // -1: not here. -2, only without `receipt` and `stamps`: here, but it cannot be read for now
@@ -413,6 +422,7 @@ type HasResponse struct {
 	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"`           // only with `receipt`: the blobs that are here have been stamped with it
 	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`               // only with `receipt`: as in WriteResponse
 	Tally         uint64                 `protobuf:"varint,121,opt,name=tally,proto3" json:"tally,omitempty"`            // likewise
+	Early         []uint32               `protobuf:"varint,122,rep,packed,name=early,proto3" json:"early,omitempty"`     // only with `tell_early`: places in `sizes`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +504,13 @@ func (x *HasResponse) GetTally() uint64 {
 		return x.Tally
 	}
 	return 0
+}
+
+func (x *HasResponse) GetEarly() []uint32 {
+	if x != nil {
+		return x.Early
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -1398,7 +1415,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\tR\x06anchor\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\tR\x05claim\"\xf8\x01\n" +
+	"\x05claim\x18\x03 \x01(\tR\x05claim\"\x97\x02\n" +
 	"\n" +
 	"HasRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
@@ -1409,8 +1426,10 @@ const file_cache_proto_rawDesc = "" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12$\n" +
 	"\vowned_under\x18\x15 \x01(\x04H\x00R\n" +
 	"ownedUnder\x88\x01\x01\x12\x1a\n" +
-	"\bbackdate\x18\x16 \x01(\rR\bbackdateB\x0e\n" +
-	"\f_owned_under\"\xbb\x01\n" +
+	"\bbackdate\x18\x16 \x01(\rR\bbackdate\x12\x1d\n" +
+	"\n" +
+	"tell_early\x18\x17 \x01(\bR\ttellEarlyB\x0e\n" +
+	"\f_owned_under\"\xd1\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -1418,7 +1437,8 @@ const file_cache_proto_rawDesc = "" +
 	"\bunharmed\x18\x04 \x01(\bR\bunharmed\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x12\x14\n" +
-	"\x05tally\x18y \x01(\x04R\x05tally\"\xa2\x01\n" +
+	"\x05tally\x18y \x01(\x04R\x05tally\x12\x14\n" +
+	"\x05early\x18z \x03(\rR\x05early\"\xa2\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +

@@ -49,7 +49,9 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 				// and the other cluster may delete it at any time.
 				_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
 			}
-			sizes[asked[i]] = size
+			if sizes[asked[i]] = size; question.Early != nil {
+				question.Early[asked[i]] = size >= 0 && !s.keeps(o.generation, question.Blobs[asked[i]].Period)
+			}
 			return size >= 0 || size == storage.Left, err
 		}
 	}

@@ -22,6 +22,10 @@ func (s *diskStore) Ask(ctx context.Context, question storage.Question) ([]int64
 	if question.Reading {
 		sizes := s.ReadableSizes(question.Blobs, question.Marked)
 		for i, blob := range question.Blobs {
+			if sizes[i] < 0 && question.Early != nil {
+				sizes[i] = s.ReadableSizes([]content.Stamp{{Digest: blob.Digest}}, question.Marked)[0]
+				question.Early[i] = sizes[i] >= 0
+			}
 			if sizes[i] < 0 && s.IsUnread(blob.Digest) {
 				sizes[i] = chunk.Unread
 			}

@@ -85,15 +85,22 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		Blobs: asked, Marked: request.GetMarked(), Uploading: request.GetUploading(),
 		Reading: !request.GetReceipt() && len(request.GetStamps()) == 0,
 	}
+	askForStamp := func() content.Period {
+		period, stamp := n.stampFor(request.GetBackdate())
+		for i := range asked {
+			asked[i].Period = stamp
+		}
+		return period
+	}
+	if question.Reading && request.GetTellEarly() {
+		askForStamp()
+		question.Early = make([]bool, len(asked))
+	}
 	if request.GetReceipt() {
 		if err := n.awaitRecording(ctx); err != nil {
 			return nil, err
 		}
-		period, stamp := n.stampFor(request.GetBackdate())
-		response.Incarnation, response.Period = n.incarnation, uint32(period)
-		for i := range asked {
-			asked[i].Period = stamp
-		}
+		response.Incarnation, response.Period = n.incarnation, uint32(askForStamp())
 		// A mark of this period comes with its stamp, and an earlier one counts for nothing.
 		question.Keep = !question.Marked
 	}
@@ -102,6 +109,11 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	sizes, err := n.ask(ctx, question)
 	if err != nil {
 		return nil, toStatus(err)
+	}
+	for i, early := range question.Early {
+		if early {
+			response.Early = append(response.Early, uint32(i))
+		}
 	}
 	if request.OwnedUnder != nil {
 		sizes = plan.Vouch(wasIntact && request.GetOwnedUnder() == revision, asked, sizes)

@@ -9,6 +9,8 @@
 //     period or later, and not backdated to before that. Trees are always walked, since an upload stamps only what its
 //     sender has of them.
 //   - What has been retained for one build serves all that were accepted no later. That is noted as a Season.
+//   - A loss beyond the promises can undo a stamp, and a brief build may then write the blob again with an earlier one.
+//     So whenever a build finds that a blob is there, it finds or makes its own stamp too.
 //   - Merges and match lists are stored once in each epoch, and each period begins an epoch.
 //
 // A build fails with cache_unavailable after 60 s without progress at the cache. They must pass on a majority of the

@@ -48,8 +48,7 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 	}
 	epoch := k.memo.graphs.Epoch()
 	tree, err := k.explore(ctx, nodes, walk{known: afterAFew(func(node *content.Node) bool {
-		seen, _ := k.memo.verified.Get(keyOf(node.Digest, node.Kind))
-		return seen == epoch
+		return k.isVerified(keyOf(node.Digest, node.Kind), epoch)
 	})})
 	if err != nil {
 		return err
@@ -64,8 +63,19 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 	if len(absent) > 0 {
 		return &content.MissingError{Refs: absent}
 	}
-	tree.eachKey(func(_ content.Ref, key content.Digest) { k.memo.verified.Replace(key, epoch) })
+	tree.eachKey(func(_ content.Ref, key content.Digest) { k.noteVerified(key, epoch) })
 	return nil
+}
+
+func (k *Keeper) isVerified(key content.Digest, epoch uint64) bool {
+	seen, _ := k.memo.verified.Get(key)
+	return seen.epoch == epoch && seen.season >= k.season.Number
+}
+
+func (k *Keeper) noteVerified(key content.Digest, epoch uint64) {
+	if !k.isVerified(key, epoch) {
+		k.memo.verified.Replace(key, sighting{epoch, k.season.Number})
+	}
 }
 
 // fewOutputs returns the outputs of all the build's steps, if they fit in the question that it asks anyway.
@@ -84,7 +94,11 @@ func (k *Keeper) fewOutputs() (refs []content.Ref) {
 	return refs
 }
 
+// absent returns those of refs that the cache lacks. The others then have the build's stamp, whoever wrote them last.
 func (k *Keeper) absent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
+	if k.season.period > 0 {
+		ctx = content.Relying(ctx, k.season.period)
+	}
 	digests := make([]content.Digest, len(refs))
 	for i, ref := range refs {
 		digests[i] = ref.Digest

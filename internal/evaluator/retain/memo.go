@@ -13,8 +13,8 @@ import (
 // A Memo is what a scheduler's builds know of the cache. It is safe for concurrent use.
 type Memo struct {
 	graphs   *graph.Memo
-	retained *memo.Table[uint64] // the last season in which a blob and all below it, or a workspace step's entry, was retained
-	verified *memo.Table[uint64] // the last epoch in which a blob, and all below it, was seen in the cache
+	retained *memo.Table[uint64]   // the last season in which a blob and all below it, or a workspace step's entry, was retained
+	verified *memo.Table[sighting] // of a blob, and all below it
 	walks    load.Claims
 
 	mu     sync.Mutex
@@ -23,11 +23,17 @@ type Memo struct {
 	wary   content.Period // the latest that has begun an epoch for a WarySeason
 }
 
+// A sighting says that something was in the cache in an epoch, with the stamp that a season needs.
+type sighting struct{ epoch, season uint64 }
+
 // NewMemo returns a Memo that holds about limit bytes at most.
 func NewMemo(limit int64, graphs *graph.Memo) *Memo {
 	const slotBytes = 80
-	weigh := func(uint64) int64 { return slotBytes }
-	return &Memo{graphs: graphs, retained: memo.New(limit*3/4, weigh), verified: memo.New(limit/4, weigh)}
+	return &Memo{
+		graphs:   graphs,
+		retained: memo.New(limit*3/4, func(uint64) int64 { return slotBytes }),
+		verified: memo.New(limit/4, func(sighting) int64 { return slotBytes + 8 }),
+	}
 }
 
 // A Season says what a build has to retain.

@@ -48,8 +48,7 @@ func (k *Keeper) reportsOfFailures() (reports []content.Node) {
 func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, err error) {
 	epoch := k.memo.graphs.Epoch()
 	known := afterAFew(func(reports *content.Node) bool {
-		seen, _ := k.memo.verified.Get(keyOf(reports.Digest, reports.Kind))
-		return seen == epoch && k.isKnown(reports)
+		return k.isVerified(keyOf(reports.Digest, reports.Kind), epoch) && k.isKnown(reports)
 	})
 	entries := slices.DeleteFunc(slices.Clone(k.graph.Reported), func(entry *step.Entry) bool {
 		return known(new(content.Tree(entry.Reports)))
@@ -72,7 +71,7 @@ func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, e
 	chosen, err := k.Choose(ctx, choices)
 	for i, reports := range chosen {
 		if key := keyOf(reports.Digest, content.KindDirectory); reports != (content.Ref{}) {
-			k.memo.verified.Replace(key, epoch)
+			k.noteVerified(key, epoch)
 		} else {
 			unreported = append(unreported, unsure[i])
 		}
