@@ -4,9 +4,7 @@
 
 Few of those runs can have waited. A time at which the supervisor could not look [counts for every step](held-up-runs.md) that may have been awake, if any step asked the file server for anything meanwhile. After an overload the supervisor also ended such runs at once, without the builder's word that it had been starved too. With a thousand steps, the supervisor's own looks made its rounds late.
 
-**The choice.** A wait for a served file is an uninterruptible sleep, and a guarded builder already has a program on `sched_switch`. With a second on `sched_waking`, the kernel adds up those sleeps for each step (`sandbox/intruders/sleeps.go`). If the sum is under 0.2 s, it takes the place of all that the supervisor has guessed about files. Otherwise the guess stands, since the sum also has waits for a lock or for a child's `exec`.
-
-The sum was first trusted up to a second, and the figures below are from then. That was wrong: `timeout 0.5 cat input` sleeps for half a second however long its builder is paused, and its failure was recorded. The supervisor's looks are sure to see a wait of 0.2 s, so the bound now clears no run that they were sure to catch.
+**The choice.** A wait for a served file is an uninterruptible sleep, and a guarded builder already has a program on `sched_switch`. With a second on `sched_waking`, the kernel adds up those sleeps for each step (`sandbox/intruders/sleeps.go`). If the sum is under a second, it takes the place of all that the supervisor has guessed about files. Otherwise the guess stands, since the sum also has waits for a lock or for a child's `exec`.
 
 The bound is not used for a step that is traced, since that can wait for a file through its tracer. Nor is it for one on disk, or one in which a thread with an id above 255 has slept so.
 
@@ -21,4 +19,20 @@ The supervisor now ends a run early only for waits that it has seen. A run that 
 
 With both changes, the burst with 2,048 slots had no void run. That is one run. The next Day on 1,000 builders, at `d33bf127`, had one void run among 1,154,912 steps, and 16 in its base build. Its machines and other code differed too, so not all of that gain need be from here.
 
-**Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero. `TestAWaitThatAStepCutShortStillVoidsItsRun` fails if it is trusted up to a second.
+**Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero.
+
+## Waits that are cut short
+
+The sum alone gave [a wrong result](bugs/brief-time-limits.md): `timeout 0.5 cat input` sleeps for half a second, however long its builder is paused.
+
+| option | verdict |
+| --- | --- |
+| Trust the sum only below 0.2 s, from which the supervisor's looks are sure to see a wait | Built first. It left `timeout 0.1` as it was, and gave up the bound for sound runs that had slept a little longer. |
+| Void each run in which a kill ends such a sleep | Not built. A process that exits while a thread waits for a lock of its own memory does that too, so a busy machine would repeat sound steps. |
+| **Note when a kill ends such a sleep, and charge the server's silence around it** | Chosen. A void run takes both a kill in a wait and a second of silence at that time. |
+
+The kernel makes SIGKILL pending for a thread before it wakes it for any fatal signal, or for its process's exit, so the program on `sched_waking` tests one bit. That works for threads of any id, and for traced steps. Only the first and the last kill are kept, and each silence between them counts.
+
+A silence is a gap of the builder, or a late answer to the supervisor's `statfs`. A step can end before the supervisor has asked, so after a kill the builder also waits for the reads that its server has begun, and the supervisor asks a volume once more at the end of each run.
+
+Without a kill every wait lasted until its answer, so the sum is again trusted up to a second. `TestAWaitThatAStepCutShortStillVoidsItsRun` has the rule's cases.

@@ -27,15 +27,17 @@ type holdups struct {
 	lowering      *lowering    // nil unless it is lowered
 	timed         bool         // see request.isTimed
 
-	mutex           sync.Mutex
-	watch           *watch
-	ended           bool
-	looked          waits.Instant    // at the last round
-	blocked         map[string]int64 // the threads that waited then, and how often each had gone to sleep
-	dragged         bool             // some did, and a server was later than a busy machine explains
-	behind          []*question      // open ones that it was seen to wait behind
-	slumber         slumber
-	waited, exposed waits.Tally // see end
+	mutex      sync.Mutex
+	watch      *watch
+	ended      bool
+	looked     waits.Instant    // at the last round
+	blocked    map[string]int64 // the threads that waited then, and how often each had gone to sleep
+	dragged    bool             // some did, and a server was later than a busy machine explains
+	behind     []*question      // open ones that it was seen to wait behind
+	unanswered []*question      // open ones that are late
+	slumber    slumber
+
+	waited, exposed, silent waits.Tally // see end
 }
 
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
@@ -67,6 +69,11 @@ func (h *holdups) look() {
 		return
 	} else if h.volume != nil {
 		defer h.volume.ask()
+	}
+	for _, p := range h.pulses {
+		if p.isLate() && !slices.Contains(h.unanswered, p.last) {
+			h.unanswered = append(h.unanswered, p.last)
+		}
 	}
 	h.countQuestions()
 	round := waits.Span{From: h.looked, To: waits.Now()}
@@ -134,9 +141,14 @@ func (h *holdups) note(round waits.Span) {
 }
 
 func (h *holdups) countQuestions() {
-	h.behind = slices.DeleteFunc(h.behind, func(q *question) bool {
+	h.behind, h.unanswered = stillOpen(h.behind, &h.waited), stillOpen(h.unanswered, &h.silent)
+}
+
+// stillOpen also adds the time that each question has taken so far to a tally.
+func stillOpen(questions []*question, tally *waits.Tally) []*question {
+	return slices.DeleteFunc(questions, func(q *question) bool {
 		answered := q.isAnswered()
-		h.waited.Add(q.span())
+		tally.Add(q.span())
 		return answered
 	})
 }
@@ -172,6 +184,8 @@ type runWaits struct {
 	// Exposed is when it seemed to wait for the builder, or the supervisor could not look. That counts if the builder
 	// was stopped or starved then.
 	Exposed []waits.Span
+	// Silences are when one of its servers was late, whoever waited.
+	Silences []waits.Span
 }
 
 // end returns nothing if it is called again.
@@ -197,10 +211,16 @@ func (h *holdups) end() (found runWaits) {
 	for _, q := range h.behind {
 		q.settle()
 	}
+	if h.volume != nil { // the step may have ended just after it gave up a wait
+		h.volume.ask()
+		if h.volume.last.settle(); h.volume.isLate() {
+			h.silent.Add(h.volume.last.span())
+		}
+	}
 	h.countQuestions()
 	if h.volume != nil {
 		release(h.volume.mount)
 	}
-	found.Servers, found.Exposed = h.waited.Spans(), h.exposed.Spans()
+	found.Servers, found.Exposed, found.Silences = h.waited.Spans(), h.exposed.Spans(), h.silent.Spans()
 	return found
 }

@@ -24,7 +24,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -210,20 +209,6 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	}
 }
 
-// leastTellingSleep is the sum of a step's sleeps from which it no longer clears the step. It is far below waits.Limit,
-// since a time limit of the step's own may have ended a wait that would have lasted much longer.
-const leastTellingSleep = 200 * time.Millisecond
-
-// boundedBy replaces the waits that the supervisor suspects with the step's sleeps, if it has hardly slept.
-// The supervisor takes only samples, and blames every step for a time at which it could not look.
-func boundedBy(slept time.Duration, forFiles, forBuilder []waits.Span) (_, _ []waits.Span) {
-	suspected := slices.Concat(forFiles, forBuilder)
-	if len(suspected) == 0 || slept >= leastTellingSleep {
-		return forFiles, forBuilder
-	}
-	return []waits.Span{{From: suspected[0].From, To: suspected[0].From + slept}}, nil
-}
-
 // call runs a step in its cell, and fills in its Waits.
 func (s *Sandbox) call(ctx, timely context.Context, r *request, spec Spec) (reply, error) {
 	if spec.Waits == nil {
@@ -237,10 +222,15 @@ func (s *Sandbox) call(ctx, timely context.Context, r *request, spec Spec) (repl
 		return spec.Space.line.call(ctx, timely, r, &spec, &forLog)
 	})
 	gaps := watch.gapsSince(0)
-	forFiles, forBuilder := answer.Waits.Servers, waits.Common(answer.Waits.Exposed, gaps)
-	if r.isTimed(s.config.Guarded) && err == nil {
-		forFiles, forBuilder = boundedBy(found.Blocked, forFiles, forBuilder)
+	if !s.config.Guarded && (answer.Exit.Deaths != 0 || answer.Exit.Ending == Signalled) { // nothing tells when
+		found.Cuts = waits.Span{From: watch.began, To: waits.Now()}
 	}
+	if found.Cuts != (waits.Span{}) && spec.AwaitReads != nil && err == nil {
+		began := waits.Now()
+		spec.AwaitReads()
+		answer.Waits.Silences = append(answer.Waits.Silences, waits.Span{From: began, To: waits.Now()})
+	}
+	forFiles, forBuilder := waitsForFiles(answer.Waits, gaps, found, r.isTimed(s.config.Guarded) && err == nil)
 	spec.Waits.AddFor(waits.Tracer, answer.Waits.Tracer...)
 	spec.Waits.AddFor(waits.Files, forFiles...)
 	spec.Waits.AddFor(waits.Processor, answer.Waits.Processor...)

@@ -138,6 +138,9 @@ type Spec struct {
 	Expendable bool
 	// Waits, if set, is given the times at which the step waited for Quarry, however it ended.
 	Waits *waits.Tally
+	// AwaitReads, if set, returns once the server of Lower and Root has answered the reads that it has begun, or after
+	// waits.Limit. It is called after a step that may have given one up.
+	AwaitReads func()
 	// Apart keeps the step off one of the builder's processors, unless that is the only one. So no number of busy
 	// threads or sessions lets it starve those who serve it.
 	Apart bool

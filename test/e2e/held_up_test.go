@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -9,19 +10,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
 // A probe is a step that tries a brief command under a time limit of its own, between two gates.
-type probe struct{ before, after *harness.Gate }
+type probe struct {
+	before, after *harness.Gate
+	limit         string // in seconds
+}
 
-func newProbe(t *testing.T) probe { return probe{harness.NewGate(t), harness.NewGate(t)} }
+func newProbe(t *testing.T) probe { return probe{harness.NewGate(t), harness.NewGate(t), "5"} }
 
 // script uses every program once beforehand, so that only the command can wait for the builder.
 // The runs that answer lets through have a limit that no busy machine uses up.
 func (p probe) script(command, ending string) string {
 	return "timeout 600 head -c1 /dev/zero | cat >/dev/null; : >out; " +
-		"limit=5; " + p.before.Choice() + " || limit=600; " +
+		"limit=" + p.limit + "; " + p.before.Choice() + " || limit=600; " +
 		"answer=yes; timeout $limit " + command + " || answer=no; " + p.after.Then(ending)
 }
 
@@ -32,6 +38,7 @@ func (p probe) whilePaused(t *testing.T, pid int) {
 	p.before.ReleaseAll()
 	began := time.Now() // its shell too may need a page that the kernel lacks, and then gets no further
 	harness.Await(t, "the probe", func() bool { return len(p.after.Waiting()) > 0 || time.Since(began) > 10*time.Second })
+	time.Sleep(2*time.Second - time.Since(began))
 }
 
 // answer lets all further runs through.
@@ -76,6 +83,61 @@ func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
 				t.Errorf("a step that slept through the pause was void for a wait of %v", held)
 			}
 			equal(t, "the answer", p.answer(t, w, id), "yes\n")
+		})
+	}
+}
+
+// The supervisor's looks are too far apart to see such a wait.
+func TestAPausedBuilderSpoilsNoBriefTimeLimit(t *testing.T) {
+	needFuse(t)
+	for name, ending := range map[string]string{"a success": passOver, "a failure": insist} {
+		t.Run(name, func(t *testing.T) {
+			cluster, w := onOwn(t, small()...)
+			w.Write("bulk", bulk)
+			p := newProbe(t)
+			p.limit = "0.05"
+			// The first try has the kernel fetch all that timeout needs in order to end a command.
+			script := "timeout 0.05 sleep 9 || :; " + p.script("cat bulk >/dev/null", ending)
+			id := w.Detach(w.WriteRecipe("build.json", only(shell(script, inputs{"bulk": "./bulk"}))))
+			p.before.AwaitSleep()
+			p.whilePaused(t, cluster.Role("builder")[0].PID)
+			equal(t, "the answer", p.answer(t, w, id), "yes\n")
+		})
+	}
+}
+
+// giveUpOnAThread fails unless a thread reads a file within a time limit. No process dies of a signal.
+const giveUpOnAThread = `python3 -c 'import os, sys, threading
+reader = threading.Thread(target=lambda: open(sys.argv[1], "rb").read())
+reader.start(); reader.join(float(sys.argv[2])); os._exit(reader.is_alive())' `
+
+func TestAPausedBuilderSpoilsNoBriefWaitForAThread(t *testing.T) {
+	needFuse(t)
+	testkit.Need(t, "python3")
+	for _, mode := range []string{"guarded", "unguarded"} {
+		t.Run(mode, func(t *testing.T) {
+			if mode == "unguarded" {
+				testkit.KnownBug(t, "brief-time-limits", "the answer")
+			} else if sandbox.CanGuard() != nil {
+				t.Skip("no builder can be guarded here")
+			}
+			cluster, w := onOwn(t, small()...)
+			builder := cluster.Role("builder")[0]
+			if mode == "unguarded" {
+				restartUnshared(t, cluster, ":", "sh")
+				cluster.AwaitSynced(t)
+			}
+			for try := range 3 { // on a busy machine, a run may be void for another reason
+				w.Write("bulk", fmt.Sprint(try, bulk))
+				p := newProbe(t)
+				script := "mkfifo silent; " + giveUpOnAThread + "silent 0.05 || :; " + giveUpOnAThread + "/dev/null 600; " +
+					": >out; limit=0.02; " + p.before.Choice() + " || limit=600; " +
+					"answer=yes; " + giveUpOnAThread + "bulk $limit || answer=no; " + p.after.Then(passOver)
+				id := w.Detach(w.WriteRecipe("build.json", only(shell(script, inputs{"bulk": "./bulk"}))))
+				p.before.AwaitSleep()
+				p.whilePaused(t, builder.PID)
+				equal(t, "the answer", p.answer(t, w, id), "yes\n")
+			}
 		})
 	}
 }

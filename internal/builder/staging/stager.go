@@ -256,6 +256,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 	}
 	for _, view := range st.views {
 		defer context.AfterFunc(view.Void(), func() { st.abort(view.Err()) })()
+		spec.AwaitReads = view.AwaitReads
 	}
 	if view := st.lowerView(); view != nil && box.TellsOfCopies() {
 		view.WatchCopies(st.Space.Processes())

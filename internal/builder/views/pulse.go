@@ -46,6 +46,9 @@ func (f fileSystem) StatFs(_ <-chan struct{}, in *fuse.InHeader, out *fuse.Statf
 	return fuse.OK
 }
 
+// AwaitReads returns once the reads that the server has begun are over, or after waits.Limit.
+func (v *View) AwaitReads() { v.server.awaitReads() }
+
 // awaitReads gives up in time, since the supervisor cannot die meanwhile. The next pulse then waits for the same reads.
 func (s *Server) awaitReads() (over bool) {
 	s.mu.Lock()

@@ -33,6 +33,7 @@ type Layout struct {
 	ThreadFlags, State int32 // task->thread_info.flags and task->__state
 
 	Group, Limits int32 // task->signal->rlim
+	Pending       int32 // task->pending.signal
 }
 
 // ReadLayout asks the running kernel, which is slow the first time.
@@ -79,6 +80,7 @@ func readLayout() (Layout, error) {
 		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"), State: at("task_struct", "__state"),
 
 		Group: at("task_struct", "signal"), Limits: at("signal_struct", "rlim"),
+		Pending: at("task_struct", "pending") + at("sigpending", "signal"),
 	}
 	l.Namespace, l.NumberBytes = member("upid", "ns")
 	return l, err

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // Findings are those of one run.
@@ -25,6 +26,8 @@ type Findings struct {
 	Misled bool           // a signal of its own made sysinfo fail, which only a held call can
 	// Blocked is at least the time that its threads have spent in sleeps of the kind that a file causes, added up.
 	Blocked time.Duration
+	// Cuts lasts from the first kill that ended such a sleep to the last. It is zero if none did.
+	Cuts waits.Span
 }
 
 // A row is a value of the table. Its key is the inode number of the step's namespace.
@@ -74,5 +77,6 @@ func (c *Counter) End(step uint32) (Findings, error) {
 	err := c.shared.Table.LookupAndDelete(step, &r)
 	return Findings{
 		Signal: syscall.Signal(r.Signal), Held: r.Held != 0, Misled: r.Misled != 0, Blocked: r.Sleeps.total(),
+		Cuts: waits.Span{From: waits.Instant(r.Sleeps.FirstCut), To: waits.Instant(r.Sleeps.LastCut)},
 	}, err
 }

@@ -1,7 +1,8 @@
 package intruders
 
 // A thread that waits for a served file sleeps uninterruptibly. So the time that a step's threads spend in such sleeps
-// bounds how long a file server has held it up. See journal/timing-sleeps.md.
+// bounds how long a file server has held it up. But a kill ends such a sleep early, and then nothing tells how long it
+// would have lasted. So the times of those kills are noted too. See journal/timing-sleeps.md.
 
 import (
 	"math"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 )
@@ -25,6 +27,8 @@ type sleeps struct {
 	Ended   uint64               // the sum of those
 	Untimed uint64               // a thread whose id is too high has had one
 	Began   [timedThreads]uint64 // by the thread's id in its step, or zero
+
+	FirstCut, LastCut uint64 // when a kill ended one, or zero
 }
 
 const (
@@ -32,6 +36,9 @@ const (
 	endedAt   = int32(sleepsAt + unsafe.Offsetof(sleeps{}.Ended))
 	untimedAt = int16(sleepsAt + unsafe.Offsetof(sleeps{}.Untimed))
 	beganAt   = int16(sleepsAt + unsafe.Offsetof(sleeps{}.Began))
+
+	firstCutAt = int16(sleepsAt + unsafe.Offsetof(sleeps{}.FirstCut))
+	lastCutAt  = int16(sleepsAt + unsafe.Offsetof(sleeps{}.LastCut))
 )
 
 // total leaves out those that seem to last, whose threads were woken in the instant before they fell asleep.
@@ -58,11 +65,24 @@ func (l layout) wakes(table *ebpf.Map) code {
 	return slices.Concat(
 		code{bpf.Argument(bpf.Task, 0)}, bpf.Read(asm.R0, bpf.Task, l.State, asm.Word),
 		code{asm.And.Imm(asm.R0, uninterruptible), asm.JEq.Imm(asm.R0, 0, "end")},
-		l.FindRow(table), toSlot("end"), code{
+		l.FindRow(table), l.noteCut(), toSlot("end"), code{
 			asm.LoadMem(bpf.Task, bpf.Spare, beganAt, asm.DWord), asm.JEq.Imm(bpf.Task, 0, "end"),
 			asm.Mov.Imm(asm.R0, 0), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord),
 			asm.FnKtimeGetNs.Call(), asm.JLT.Reg(asm.R0, bpf.Task, "end"), asm.Sub.Reg(asm.R0, bpf.Task),
 			asm.Add.Imm(bpf.Row, endedAt), asm.StoreXAdd(bpf.Row, asm.R0, asm.DWord),
+		})
+}
+
+// noteCut follows FindRow. Before the kernel wakes a thread for any fatal signal, or since another has ended its
+// process, it makes SIGKILL pending for that thread.
+func (l layout) noteCut() code {
+	return slices.Concat(
+		code{bpf.Argument(bpf.Task, 0)}, bpf.Read(asm.R0, bpf.Task, l.Pending, asm.DWord), code{
+			asm.And.Imm(asm.R0, 1<<(unix.SIGKILL-1)), asm.JEq.Imm(asm.R0, 0, "noted"),
+			asm.FnKtimeGetNs.Call(), asm.StoreMem(bpf.Row, lastCutAt, asm.R0, asm.DWord),
+			asm.LoadMem(asm.R1, bpf.Row, firstCutAt, asm.DWord), asm.JNE.Imm(asm.R1, 0, "noted"),
+			asm.StoreMem(bpf.Row, firstCutAt, asm.R0, asm.DWord),
+			asm.Mov.Imm(asm.R0, 0).WithSymbol("noted"),
 		})
 }
 
