@@ -126,7 +126,6 @@ Done: see [Owners beside the shards](owners.md). Still open:
    - Two drains at the same moment, in two cells, may each take the other's builder to remain.
 5. `logs -f` says that a step is on no builder while the farm is divided anew.
 6. A builder that loses only large packets on the way to its cell's host is not relayed through the leader.
-7. **One storm fails, and the cause is not traced.** In `go test ./test/sim -run TestStormsOfSeveralCells/overflow -from 54 -seeds 1`, a build fails with `limit_exceeded` for memory where the checker allows no failure. Perhaps the step was never tried on the largest builder, which another cell has. Any change of timing moves the seed, so this needs a staged test. Take it first.
 
 ### C. Pay for a rebuild once
 

@@ -84,7 +84,7 @@ func New(config Config, stream LeaderStream) *Cell {
 	}
 	c.dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: config.Epoch, LeaseKey: config.LeaseKey, NoBuilderAfter: config.NoBuilderAfter, Likes: config.Likes,
-		Recorded: ledger.LookupSince, Images: ledger.Images(), Roster: ledger.Builders(), Stops: ledger.Stops(),
+		Recorded: ledger.LookupSince, Images: ledger.Images(), Roster: ledger.Builders, Stops: ledger.Stops(),
 		KeepsFailure: c.keepsFailure, FetchFrom: ledger.FetchFrom, Cell: config.Number, Routes: config.Routes,
 	})
 	c.Links, c.dispatcher.Fleet.Calling = c.dispatcher.Fleet, config.Calling

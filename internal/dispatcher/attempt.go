@@ -60,6 +60,7 @@ type attempt struct {
 	saturated  time.Duration // its builder's Saturated, when it was leased
 	repeated   time.Duration // when its builder last began the step again, with a whole timeout
 	began      time.Duration // when its builder said that its latest process had started, if it has
+	foundLate  time.Duration // when that process was first seen to be late, or 0
 	storing    time.Duration // since when, if it has said so
 
 	refused      *content.Period // the oldest of the receipts that were last refused

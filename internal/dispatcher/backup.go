@@ -52,8 +52,9 @@ func (a *attempt) crowded() time.Duration { return a.builder.Saturated - a.satur
 // excuse returns how much of that it may have lost. The farm's own work may have filled them, and that hits some runs
 // far harder than others.
 func (a *attempt) excuse() time.Duration {
-	worst := a.task.pool.Work.overruns
-	bound, least := min(lateFactor*worst[count(worst[0].builder == a.builder)].lost, mostExcused), leastExcused
+	w := &a.task.pool.Work
+	others := max(w.overruns[count(w.overruns[0].builder == a.builder)].lost, w.overrunElsewhere)
+	bound, least := min(lateFactor*others, mostExcused), leastExcused
 	if a.builder.Straggling() && a.task.pool.Overloaded() {
 		least = stallExcused
 	}
@@ -68,7 +69,7 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	if like.Usual < leastJudged || !overdue && !ended {
 		return
 	}
-	if late := lateness(took, like); !a.isCommon(late) {
+	if late := lateness(took, like); !a.isCommon(late) && (ended || !es.awaitsOtherCells(a)) {
 		es.Fleet.Judge(a.builder, &a.vote, late, ended)
 	}
 	if overdue {
@@ -86,7 +87,7 @@ type overrun struct {
 }
 
 // survey sums up a pool's members. It comes once a second.
-func survey(p *pool) {
+func (tm *term) survey(p *pool) {
 	var worst [2]overrun
 	p.Work.untried = 0
 	for _, b := range p.Members {
@@ -100,7 +101,10 @@ func survey(p *pool) {
 			worst[1] = own
 		}
 	}
-	p.Work.overruns = worst
+	p.Work.overruns, p.Work.overrunElsewhere = worst, 0
+	for _, peer := range tm.peers {
+		p.Work.overrunElsewhere = max(p.Work.overrunElsewhere, peer.late.overrun)
+	}
 }
 
 // learnLikes keeps what a successful run says about its likes.
@@ -146,15 +150,24 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 		wd.tryOtherURLs(a)
 	}
 	slices.SortFunc(long, compareAttempts)
-	markWidespread(long)
-	wd.compareByCommand(long)
+	wd.markWidespread(long)
+	commands := wd.groupByCommand(long)
+	for _, c := range commands {
+		wd.compareByCommand(c)
+	}
 	for _, a := range long {
 		if a.began > 0 {
+			if a.foundLate < a.began {
+				a.foundLate = wd.now
+			}
 			wd.judge(a, wd.now-a.began, false)
 		}
 	}
-	for i := 0; everySecond && i < len(wd.Fleet.Staffed); i++ {
-		survey(wd.Fleet.Staffed[i])
+	if everySecond {
+		for _, p := range wd.Fleet.Staffed {
+			wd.survey(p)
+		}
+		wd.tellLateness(commands)
 	}
 	for _, a := range long {
 		switch {
@@ -181,7 +194,7 @@ func (wd *watchdog) isOverdue(a *attempt) bool {
 		return wd.now-a.started > max(starvedPatience, 2*like.Longest)
 	case a.began == 0 || like.Runs == 0:
 		return false
-	case a.isCommon(lateness(wd.now-a.began, like)): // a backup would be as slow
+	case a.isCommon(lateness(wd.now-a.began, like)) || wd.awaitsOtherCells(a): // a backup may be as slow
 		return false
 	case b.Straggling():
 		return !onlyNamed && took > 2*like.Usual+lateMargin

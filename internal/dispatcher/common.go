@@ -1,15 +1,44 @@
 package dispatcher
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 )
 
 // What a step's likes once took is the wrong measure while they are as late on other builders. Then an edit or the
 // load has slowed them all, so the run says nothing of its builder, and gets no backup.
+//
+// Those builders may all be in other cells. So each cell tells the others of its late runs once a second, and a run
+// that is still going is judged only when all have spoken since it was found to be late.
+
+// maxLateRuns bounds what a cell tells. It is eight commands on each builder of a usual cell.
+const maxLateRuns = 1024
+
+// lateRuns are those of another cell.
+type lateRuns struct {
+	heard     time.Duration // when it last told them, or 0
+	overrun   time.Duration // see message.Lateness
+	byCommand map[likes.Key][]message.LateRun
+}
+
+func (tm *term) hearLateness(p *peer, told *message.Lateness) {
+	p.late = lateRuns{heard: tm.now, overrun: told.Overrun, byCommand: map[likes.Key][]message.LateRun{}}
+	for _, run := range told.Runs {
+		command := likes.Key(run.Key).Command()
+		p.late.byCommand[command] = append(p.late.byCommand[command], run)
+	}
+}
+
+// awaitsOtherCells reports whether some cell that may have builders has yet to say how late their runs are beside a.
+func (tm *term) awaitsOtherCells(a *attempt) bool {
+	return slices.ContainsFunc(tm.peers, func(p *peer) bool {
+		return (p.greeted || p.awaitedUntil > 0) && p.late.heard < a.foundLate
+	})
+}
 
 // lateness returns how many times its usual time a run has taken.
 func lateness(took time.Duration, like likes.Record) float64 {
@@ -20,7 +49,7 @@ func lateness(took time.Duration, like likes.Record) float64 {
 func (a *attempt) isCommon(late float64) bool { return a.widespread || late <= 2*a.elsewhere }
 
 // markWidespread finds the steps that take long on several builders at once, for different commits.
-func markWidespread(long []*attempt) {
+func (tm *term) markWidespread(long []*attempt) {
 	only := map[likes.Key]*builder{}
 	for _, a := range long {
 		if b, seen := only[a.task.likeKey]; !seen {
@@ -29,40 +58,114 @@ func markWidespread(long []*attempt) {
 			only[a.task.likeKey] = nil
 		}
 	}
+	for key := range only {
+		for _, p := range tm.peers {
+			isSame := func(run message.LateRun) bool { return likes.Key(run.Key) == key }
+			if slices.ContainsFunc(p.late.byCommand[key.Command()], isSame) {
+				only[key] = nil
+			}
+		}
+	}
 	for _, a := range long {
 		a.widespread = a.widespread || only[a.task.likeKey] == nil
 	}
 }
 
-// compareByCommand notes for each run the lateness that its command has reached on half of the pool's other builders.
-// Fewer could be stragglers too.
-func (wd *watchdog) compareByCommand(long []*attempt) {
+// A lateCommand is the late runs of one command in one pool of this cell.
+type lateCommand struct {
+	pool    *pool
+	command likes.Key
+	runs    []*attempt
+	worst   map[*builder]ratedRun
+}
+
+type ratedRun struct {
+	*attempt
+	lateness float64
+}
+
+// groupByCommand takes the runs whose processes have begun, and keeps their order.
+func (wd *watchdog) groupByCommand(long []*attempt) (commands []*lateCommand) {
 	type kind struct {
 		pool    *pool
 		command likes.Key
 	}
-	kinds := map[kind][]*attempt{}
+	kinds := map[kind]*lateCommand{}
 	for _, a := range long {
-		if k := (kind{a.task.pool, a.task.likeKey.Command()}); a.began > 0 {
-			kinds[k] = append(kinds[k], a)
+		if a.began == 0 {
+			continue
+		}
+		k := kind{a.task.pool, a.task.likeKey.Command()}
+		if kinds[k] == nil {
+			kinds[k] = &lateCommand{pool: k.pool, command: k.command, worst: map[*builder]ratedRun{}}
+			commands = append(commands, kinds[k])
+		}
+		c, late := kinds[k], wd.latenessOf(a.task.likeKey, wd.now-a.began)
+		if c.runs = append(c.runs, a); c.worst[a.builder].attempt == nil || late > c.worst[a.builder].lateness {
+			c.worst[a.builder] = ratedRun{a, late}
 		}
 	}
-	for k, runs := range kinds {
-		worst := map[*builder]float64{}
-		for _, a := range runs {
-			if like, _ := wd.likes.Times(a.task.likeKey); like.Runs > 0 {
-				worst[a.builder] = max(worst[a.builder], lateness(wd.now-a.began, like))
+	return commands
+}
+
+// latenessOf returns 0 for a step without likes.
+func (wd *watchdog) latenessOf(key likes.Key, took time.Duration) float64 {
+	if like, _ := wd.likes.Times(key); like.Runs > 0 {
+		return lateness(took, like)
+	}
+	return 0
+}
+
+// compareByCommand notes for each run the lateness that its command has reached on half of the other builders. Fewer
+// could be stragglers too. Half of this cell's are enough, since a command's steps mostly stay in one cell.
+func (wd *watchdog) compareByCommand(c *lateCommand) {
+	var ranked []float64
+	for _, run := range c.worst {
+		ranked = append(ranked, run.lateness)
+	}
+	c.noteReached(ranked, len(c.pool.Members))
+	for _, p := range wd.peers {
+		for _, run := range p.late.byCommand[c.command] {
+			ranked = append(ranked, wd.latenessOf(likes.Key(run.Key), run.Took+wd.now-p.late.heard))
+		}
+	}
+	if len(ranked) > len(c.worst) {
+		c.noteReached(ranked, c.pool.FarmMembers())
+	}
+}
+
+// noteReached takes the worst lateness on each of some builders, which are among so many.
+func (c *lateCommand) noteReached(ranked []float64, builders int) {
+	slices.Sort(ranked)
+	for _, a := range c.runs {
+		at := len(ranked) - max(builders/2, 1)
+		if at >= 0 && c.worst[a.builder].lateness >= ranked[at] {
+			at-- // past its own builder
+		}
+		if at >= 0 {
+			a.elsewhere = max(a.elsewhere, ranked[at])
+		}
+	}
+}
+
+// tellLateness comes once a second. The commands that are late on most builders go first.
+func (tm *term) tellLateness(commands []*lateCommand) {
+	if len(tm.peers) == 0 {
+		return
+	}
+	told := &message.Lateness{}
+	for _, p := range tm.Fleet.Staffed {
+		told.Overrun = max(told.Overrun, p.Work.overruns[0].lost)
+	}
+	slices.SortStableFunc(commands, func(a, b *lateCommand) int { return cmp.Compare(len(b.worst), len(a.worst)) })
+	for _, c := range commands {
+		for _, a := range c.runs {
+			if c.worst[a.builder].attempt == a && len(told.Runs) < maxLateRuns {
+				told.Runs = append(told.Runs, message.LateRun{Key: uint64(a.task.likeKey), Took: tm.now - a.began})
 			}
 		}
-		ranked, half := slices.Sorted(maps.Values(worst)), max(len(k.pool.Members)/2, 1)
-		for _, a := range runs {
-			at := len(ranked) - half
-			if at >= 0 && worst[a.builder] >= ranked[at] {
-				at-- // past its own builder
-			}
-			if at >= 0 {
-				a.elsewhere = max(a.elsewhere, ranked[at])
-			}
-		}
+	}
+	for _, p := range tm.peers {
+		p.message().Lateness = told
 	}
 }

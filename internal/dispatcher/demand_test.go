@@ -34,7 +34,7 @@ func TestBuildersWantedFollowTheDemandFromNoneAndBack(t *testing.T) {
 
 func TestTheWaitForABuilderIsASetting(t *testing.T) {
 	f := newFarm(t)
-	f.Dispatcher = dispatcher.New(dispatcher.Config{Recorded: f.recorded, NoBuilderAfter: time.Hour})
+	f.Dispatcher = dispatcher.New(dispatcher.Config{Recorded: f.recorded, Roster: f.seen, NoBuilderAfter: time.Hour})
 	f.submit("build", "u", wants("s")...)
 	f.pass(time.Hour)
 	f.wantAnswers("build")

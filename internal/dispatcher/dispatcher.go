@@ -37,9 +37,10 @@ type Config struct {
 	LeaseKey       []byte // shared by the schedulers
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
-	Roster         []*wire.BuilderSeen
 	Stops          []*wire.StepStopped
 	Likes          *likes.Table // nil if it has seen no run
+	// Roster returns the builders of all cells, as the ledger has them now.
+	Roster func() []*wire.BuilderSeen
 	// Recorded returns the entry of each step, or nil where the trace has none. None of them had one at the ledger
 	// index absentAt, which may be 0. The more recent that is, the less likely it is to read a disk.
 	Recorded func(ids []step.ID, absentAt uint64) ([]*step.Entry, error)

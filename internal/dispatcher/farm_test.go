@@ -69,8 +69,9 @@ func (f *farm) elect() {
 		b.connection = 0
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
-		Epoch: message.Epoch{Term: f.term}, LeaseKey: []byte("key"), Recorded: f.recorded, Roster: f.roster,
-		Stops: f.stops, Likes: f.follower, KeepsFailure: func(string, bool) bool { return true },
+		Epoch: message.Epoch{Term: f.term}, LeaseKey: []byte("key"), Recorded: f.recorded,
+		Roster: f.seen,
+		Stops:  f.stops, Likes: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
 	f.follower = new(likes.Table)
 }
@@ -85,6 +86,8 @@ func (f *farm) recorded(ids []step.ID, absentAt uint64) (entries []*step.Entry, 
 	}
 	return entries, f.unreadable
 }
+
+func (f *farm) seen() []*wire.BuilderSeen { return f.roster }
 
 func (f *farm) flush() { f.carryOut(f.Flush()) }
 

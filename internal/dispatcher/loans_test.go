@@ -33,13 +33,14 @@ type region struct {
 	trace   map[step.ID]*step.Entry
 	images  []*wire.PlatformImage
 
-	stops     bool // are expected, so a builder may hear of a lease just before it hears whose slot that takes
-	runTime   time.Duration
-	fails     func(name string, run int) bool // or nil
-	takes     func(name string) time.Duration // in place of runTime, or nil
-	smallDisk *hand                           // on which no step fits, or nil
-	starts    map[string]int
-	startsOn  []string // "step on builder", in order
+	stops       bool // are expected, so a builder may hear of a lease just before it hears whose slot that takes
+	runTime     time.Duration
+	fails       func(name string, run int) bool // or nil
+	takes       func(name string) time.Duration // in place of runTime, or nil
+	smallMemory *hand                           // on which every step runs out of memory, or nil
+	smallDisk   *hand                           // on which no step fits, or nil
+	starts      map[string]int
+	startsOn    []string // "step on builder", in order
 }
 
 // A regionCell has its own part of the ledger, and plays the owner of the builds that it is the home of.
@@ -130,7 +131,7 @@ func (r *region) begin(c *regionCell) {
 	c.Dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: message.Epoch{Term: 1, Number: r.serial}, Cell: c.number, Routes: route.Even(len(r.cells)),
 		LeaseKey: []byte("key"),
-		Images:   r.images, Roster: slices.Collect(maps.Values(c.roster)), Stops: slices.Collect(maps.Values(c.stops)),
+		Images:   r.images, Roster: r.roster, Stops: slices.Collect(maps.Values(c.stops)),
 		KeepsFailure: func(string, bool) bool { return false },
 		Recorded: func(ids []step.ID, _ uint64) (entries []*step.Entry, _ error) {
 			for _, id := range ids {
@@ -154,6 +155,13 @@ func (r *region) begin(c *regionCell) {
 			r.reconnect(c, other)
 		}
 	}
+}
+
+func (r *region) roster() (all []*wire.BuilderSeen) {
+	for _, c := range r.cells {
+		all = slices.AppendSeq(all, maps.Values(c.roster))
+	}
+	return all
 }
 
 func (r *region) reconnect(a, b *regionCell) {
@@ -238,6 +246,10 @@ func (r *region) work(h *hand) {
 			report, stepName := success(nil, "x"), string(run.lease.GetStepName())
 			if r.fails != nil && r.fails(stepName, r.starts[stepName]) {
 				report = failure(nil)
+			}
+			if h == r.smallMemory {
+				report = failure(nil)
+				report.OutOfMemory, report.PeakMemory = true, h.table.Memory
 			}
 			if h == r.smallDisk {
 				report = failure(nil)
@@ -534,6 +546,28 @@ func TestNoBorrowedStepStartsAgainInAStormOfEpochs(t *testing.T) {
 			if starts != 1 {
 				t.Fatalf("seed %d: %s started %d times: %q", seed, name, starts, r.startsOn)
 			}
+		}
+	}
+}
+
+// The small builder's report reaches a new epoch, which hears nothing of the other cell for a while.
+func TestAStepOutgrowsItsBuilderBeforeTheOtherCellsHaveSpoken(t *testing.T) {
+	for _, silence := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		r := newRegion(t, 0, []int{1}, []int{1})
+		r.smallMemory, r.hands[0].table.Memory, r.hands[1].table.Memory = r.hands[0], gib, 4*gib
+		r.pass(time.Second)
+		b := r.submit(r.cells[0], "build", "ada", wire.Normal, hungry("link", 1, gib)...)
+		r.pass(time.Second)
+		r.begin(r.cells[0])
+		r.cut(r.between[[2]int{0, 1}], r.between[[2]int{1, 0}])
+		r.cells[0].DisconnectPeer(1)
+		r.cells[1].DisconnectPeer(0)
+		r.pass(silence)
+		r.reconnect(r.cells[0], r.cells[1])
+		r.finish()
+		r.wantOutcome(b, "")
+		if len(r.startsOn) != 2 || r.startsOn[0] == r.startsOn[1] {
+			t.Errorf("started %q", r.startsOn)
 		}
 	}
 }

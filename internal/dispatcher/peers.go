@@ -26,6 +26,7 @@ type peer struct {
 	outbox                 *message.Loans
 	called                 bool              // the present stream has had its RollCall
 	holdings, toldHoldings *message.Holdings // its own, and this cell's, on the present stream
+	late                   lateRuns          // likewise
 	asLender
 	asHome
 }
@@ -77,7 +78,7 @@ func (d *Dispatcher) DisconnectPeer(cell int) {
 	d.loseLender(p)
 	d.loseHome(p)
 	p.connected, p.called, p.outbox = false, false, nil
-	p.holdings, p.toldHoldings = nil, nil
+	p.holdings, p.toldHoldings, p.late = nil, nil, lateRuns{}
 }
 
 // HearPeer takes the next message of the present stream to another cell.
@@ -91,6 +92,9 @@ func (d *Dispatcher) HearPeer(cell int, loans *message.Loans) {
 	}
 	if loans.Holdings != nil {
 		p.holdings = loans.Holdings
+	}
+	if loans.Lateness != nil {
+		d.hearLateness(p, loans.Lateness)
 	}
 	d.hearHome(p, loans)
 	d.hearLender(p, loans)

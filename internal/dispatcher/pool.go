@@ -41,6 +41,7 @@ type poolWork struct {
 	proven           []*placement.Builder   // the latest to end a run on time: see risk.go
 	untried          int                    // members that have yet to
 	overruns         [2]overrun             // the largest of its members', but for stragglers
+	overrunElsewhere time.Duration          // the largest in other cells
 	reserving        []*builder
 	offered          bool       // it had spare slots, when other cells were last told
 	turnover         float64    // see message.Offer

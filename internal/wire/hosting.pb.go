@@ -877,6 +877,7 @@ type CellLoans struct {
 	Lost          []*LoanOnBuilder       `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	Greeted       bool                   `protobuf:"varint,16,opt,name=greeted,proto3" json:"greeted,omitempty"`
 	Audits        []*OfferedAudits       `protobuf:"bytes,17,rep,name=audits,proto3" json:"audits,omitempty"`
+	Lateness      *CellLateness          `protobuf:"bytes,18,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	Holdings      *CellHoldings          `protobuf:"bytes,30,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1031,11 +1032,122 @@ func (x *CellLoans) GetAudits() []*OfferedAudits {
 	return nil
 }
 
+func (x *CellLoans) GetLateness() *CellLateness {
+	if x != nil {
+		return x.Lateness
+	}
+	return nil
+}
+
 func (x *CellLoans) GetHoldings() *CellHoldings {
 	if x != nil {
 		return x.Holdings
 	}
 	return nil
+}
+
+type CellLateness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*LateRun             `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	Overrun       int64                  `protobuf:"varint,2,opt,name=overrun,proto3" json:"overrun,omitempty"` // microseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLateness) Reset() {
+	*x = CellLateness{}
+	mi := &file_hosting_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLateness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLateness) ProtoMessage() {}
+
+func (x *CellLateness) ProtoReflect() protoreflect.Message {
+	mi := &file_hosting_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLateness.ProtoReflect.Descriptor instead.
+func (*CellLateness) Descriptor() ([]byte, []int) {
+	return file_hosting_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CellLateness) GetRuns() []*LateRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *CellLateness) GetOverrun() int64 {
+	if x != nil {
+		return x.Overrun
+	}
+	return 0
+}
+
+type LateRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Took          int64                  `protobuf:"varint,2,opt,name=took,proto3" json:"took,omitempty"` // microseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateRun) Reset() {
+	*x = LateRun{}
+	mi := &file_hosting_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateRun) ProtoMessage() {}
+
+func (x *LateRun) ProtoReflect() protoreflect.Message {
+	mi := &file_hosting_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateRun.ProtoReflect.Descriptor instead.
+func (*LateRun) Descriptor() ([]byte, []int) {
+	return file_hosting_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LateRun) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *LateRun) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
 }
 
 type CellHoldings struct {
@@ -1047,7 +1159,7 @@ type CellHoldings struct {
 
 func (x *CellHoldings) Reset() {
 	*x = CellHoldings{}
-	mi := &file_hosting_proto_msgTypes[12]
+	mi := &file_hosting_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1171,7 @@ func (x *CellHoldings) String() string {
 func (*CellHoldings) ProtoMessage() {}
 
 func (x *CellHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[12]
+	mi := &file_hosting_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1184,7 @@ func (x *CellHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellHoldings.ProtoReflect.Descriptor instead.
 func (*CellHoldings) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{12}
+	return file_hosting_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellHoldings) GetPools() []*PoolHoldings {
@@ -1095,7 +1207,7 @@ type PoolHoldings struct {
 
 func (x *PoolHoldings) Reset() {
 	*x = PoolHoldings{}
-	mi := &file_hosting_proto_msgTypes[13]
+	mi := &file_hosting_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1219,7 @@ func (x *PoolHoldings) String() string {
 func (*PoolHoldings) ProtoMessage() {}
 
 func (x *PoolHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[13]
+	mi := &file_hosting_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1232,7 @@ func (x *PoolHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHoldings.ProtoReflect.Descriptor instead.
 func (*PoolHoldings) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{13}
+	return file_hosting_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PoolHoldings) GetPlatform() string {
@@ -1168,7 +1280,7 @@ type UserHolding struct {
 
 func (x *UserHolding) Reset() {
 	*x = UserHolding{}
-	mi := &file_hosting_proto_msgTypes[14]
+	mi := &file_hosting_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1292,7 @@ func (x *UserHolding) String() string {
 func (*UserHolding) ProtoMessage() {}
 
 func (x *UserHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[14]
+	mi := &file_hosting_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1305,7 @@ func (x *UserHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserHolding.ProtoReflect.Descriptor instead.
 func (*UserHolding) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{14}
+	return file_hosting_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UserHolding) GetUser() []byte {
@@ -1220,7 +1332,7 @@ type CellCensus struct {
 
 func (x *CellCensus) Reset() {
 	*x = CellCensus{}
-	mi := &file_hosting_proto_msgTypes[15]
+	mi := &file_hosting_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1344,7 @@ func (x *CellCensus) String() string {
 func (*CellCensus) ProtoMessage() {}
 
 func (x *CellCensus) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[15]
+	mi := &file_hosting_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1357,7 @@ func (x *CellCensus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCensus.ProtoReflect.Descriptor instead.
 func (*CellCensus) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{15}
+	return file_hosting_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellCensus) GetGroups() []*BuilderGroup {
@@ -1286,7 +1398,7 @@ type BuilderGroup struct {
 
 func (x *BuilderGroup) Reset() {
 	*x = BuilderGroup{}
-	mi := &file_hosting_proto_msgTypes[16]
+	mi := &file_hosting_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1410,7 @@ func (x *BuilderGroup) String() string {
 func (*BuilderGroup) ProtoMessage() {}
 
 func (x *BuilderGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[16]
+	mi := &file_hosting_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1423,7 @@ func (x *BuilderGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderGroup.ProtoReflect.Descriptor instead.
 func (*BuilderGroup) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{16}
+	return file_hosting_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BuilderGroup) GetPlatform() string {
@@ -1437,7 +1549,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_hosting_proto_msgTypes[17]
+	mi := &file_hosting_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1561,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[17]
+	mi := &file_hosting_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1574,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{17}
+	return file_hosting_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SystemChange) GetPlatform() string {
@@ -1495,7 +1607,7 @@ type CellOffers struct {
 
 func (x *CellOffers) Reset() {
 	*x = CellOffers{}
-	mi := &file_hosting_proto_msgTypes[18]
+	mi := &file_hosting_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1619,7 @@ func (x *CellOffers) String() string {
 func (*CellOffers) ProtoMessage() {}
 
 func (x *CellOffers) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[18]
+	mi := &file_hosting_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1632,7 @@ func (x *CellOffers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellOffers.ProtoReflect.Descriptor instead.
 func (*CellOffers) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{18}
+	return file_hosting_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellOffers) GetPools() []*PoolOffer {
@@ -1545,7 +1657,7 @@ type PoolOffer struct {
 
 func (x *PoolOffer) Reset() {
 	*x = PoolOffer{}
-	mi := &file_hosting_proto_msgTypes[19]
+	mi := &file_hosting_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1669,7 @@ func (x *PoolOffer) String() string {
 func (*PoolOffer) ProtoMessage() {}
 
 func (x *PoolOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[19]
+	mi := &file_hosting_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1682,7 @@ func (x *PoolOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolOffer.ProtoReflect.Descriptor instead.
 func (*PoolOffer) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{19}
+	return file_hosting_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PoolOffer) GetPlatform() string {
@@ -1645,7 +1757,7 @@ type LoanRequest struct {
 
 func (x *LoanRequest) Reset() {
 	*x = LoanRequest{}
-	mi := &file_hosting_proto_msgTypes[20]
+	mi := &file_hosting_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1769,7 @@ func (x *LoanRequest) String() string {
 func (*LoanRequest) ProtoMessage() {}
 
 func (x *LoanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[20]
+	mi := &file_hosting_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1782,7 @@ func (x *LoanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
 func (*LoanRequest) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{20}
+	return file_hosting_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoanRequest) GetName() *LeaseName {
@@ -1791,7 +1903,7 @@ type LoanGrant struct {
 
 func (x *LoanGrant) Reset() {
 	*x = LoanGrant{}
-	mi := &file_hosting_proto_msgTypes[21]
+	mi := &file_hosting_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1915,7 @@ func (x *LoanGrant) String() string {
 func (*LoanGrant) ProtoMessage() {}
 
 func (x *LoanGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[21]
+	mi := &file_hosting_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1928,7 @@ func (x *LoanGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanGrant.ProtoReflect.Descriptor instead.
 func (*LoanGrant) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{21}
+	return file_hosting_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoanGrant) GetName() *LeaseName {
@@ -1867,7 +1979,7 @@ type PassedMessage struct {
 
 func (x *PassedMessage) Reset() {
 	*x = PassedMessage{}
-	mi := &file_hosting_proto_msgTypes[22]
+	mi := &file_hosting_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1991,7 @@ func (x *PassedMessage) String() string {
 func (*PassedMessage) ProtoMessage() {}
 
 func (x *PassedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[22]
+	mi := &file_hosting_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2004,7 @@ func (x *PassedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedMessage.ProtoReflect.Descriptor instead.
 func (*PassedMessage) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{22}
+	return file_hosting_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PassedMessage) GetBuilder() string {
@@ -1941,7 +2053,7 @@ type LoanOnBuilder struct {
 
 func (x *LoanOnBuilder) Reset() {
 	*x = LoanOnBuilder{}
-	mi := &file_hosting_proto_msgTypes[23]
+	mi := &file_hosting_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2065,7 @@ func (x *LoanOnBuilder) String() string {
 func (*LoanOnBuilder) ProtoMessage() {}
 
 func (x *LoanOnBuilder) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[23]
+	mi := &file_hosting_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2078,7 @@ func (x *LoanOnBuilder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanOnBuilder.ProtoReflect.Descriptor instead.
 func (*LoanOnBuilder) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{23}
+	return file_hosting_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoanOnBuilder) GetName() *LeaseName {
@@ -2069,7 +2181,7 @@ const file_hosting_proto_rawDesc = "" +
 	"\x06Demand\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x1c\n" +
-	"\tmebibytes\x18\x03 \x01(\x03R\tmebibytes\"\xd5\x06\n" +
+	"\tmebibytes\x18\x03 \x01(\x03R\tmebibytes\"\x8a\a\n" +
 	"\tCellLoans\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\bR\brollCall\x12-\n" +
 	"\x06census\x18\x02 \x01(\v2\x15.quarry.v1.CellCensusR\x06census\x122\n" +
@@ -2090,7 +2202,14 @@ const file_hosting_proto_rawDesc = "" +
 	"\x04lost\x18\x0f \x03(\v2\x18.quarry.v1.LoanOnBuilderR\x04lost\x12\x18\n" +
 	"\agreeted\x18\x10 \x01(\bR\agreeted\x120\n" +
 	"\x06audits\x18\x11 \x03(\v2\x18.quarry.v1.OfferedAuditsR\x06audits\x123\n" +
-	"\bholdings\x18\x1e \x01(\v2\x17.quarry.v1.CellHoldingsR\bholdings\"=\n" +
+	"\blateness\x18\x12 \x01(\v2\x17.quarry.v1.CellLatenessR\blateness\x123\n" +
+	"\bholdings\x18\x1e \x01(\v2\x17.quarry.v1.CellHoldingsR\bholdings\"P\n" +
+	"\fCellLateness\x12&\n" +
+	"\x04runs\x18\x01 \x03(\v2\x12.quarry.v1.LateRunR\x04runs\x12\x18\n" +
+	"\aoverrun\x18\x02 \x01(\x03R\aoverrun\"/\n" +
+	"\aLateRun\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04took\x18\x02 \x01(\x03R\x04took\"=\n" +
 	"\fCellHoldings\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.quarry.v1.PoolHoldingsR\x05pools\"\xa0\x01\n" +
 	"\fPoolHoldings\x12\x1a\n" +
@@ -2190,7 +2309,7 @@ func file_hosting_proto_rawDescGZIP() []byte {
 	return file_hosting_proto_rawDescData
 }
 
-var file_hosting_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_hosting_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_hosting_proto_goTypes = []any{
 	(*CellAppointment)(nil), // 0: quarry.v1.CellAppointment
 	(*CellMeeting)(nil),     // 1: quarry.v1.CellMeeting
@@ -2204,92 +2323,96 @@ var file_hosting_proto_goTypes = []any{
 	(*LoadPart)(nil),        // 9: quarry.v1.LoadPart
 	(*Demand)(nil),          // 10: quarry.v1.Demand
 	(*CellLoans)(nil),       // 11: quarry.v1.CellLoans
-	(*CellHoldings)(nil),    // 12: quarry.v1.CellHoldings
-	(*PoolHoldings)(nil),    // 13: quarry.v1.PoolHoldings
-	(*UserHolding)(nil),     // 14: quarry.v1.UserHolding
-	(*CellCensus)(nil),      // 15: quarry.v1.CellCensus
-	(*BuilderGroup)(nil),    // 16: quarry.v1.BuilderGroup
-	(*SystemChange)(nil),    // 17: quarry.v1.SystemChange
-	(*CellOffers)(nil),      // 18: quarry.v1.CellOffers
-	(*PoolOffer)(nil),       // 19: quarry.v1.PoolOffer
-	(*LoanRequest)(nil),     // 20: quarry.v1.LoanRequest
-	(*LoanGrant)(nil),       // 21: quarry.v1.LoanGrant
-	(*PassedMessage)(nil),   // 22: quarry.v1.PassedMessage
-	(*LoanOnBuilder)(nil),   // 23: quarry.v1.LoanOnBuilder
-	(*CellPost)(nil),        // 24: quarry.v1.CellPost
-	(*CellTable)(nil),       // 25: quarry.v1.CellTable
-	(*BuilderMove)(nil),     // 26: quarry.v1.BuilderMove
-	(*ChangeRequest)(nil),   // 27: quarry.v1.ChangeRequest
-	(*Fact)(nil),            // 28: quarry.v1.Fact
-	(*PlatformImage)(nil),   // 29: quarry.v1.PlatformImage
-	(*NodeStatus)(nil),      // 30: quarry.v1.NodeStatus
-	(*ClusterSnapshot)(nil), // 31: quarry.v1.ClusterSnapshot
-	(*LeaseName)(nil),       // 32: quarry.v1.LeaseName
-	(*OfferedAudits)(nil),   // 33: quarry.v1.OfferedAudits
-	(*Task)(nil),            // 34: quarry.v1.Task
-	(*BuilderState)(nil),    // 35: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 36: quarry.v1.LeaderMessage
-	(*BuilderMessage)(nil),  // 37: quarry.v1.BuilderMessage
-	(*Piece)(nil),           // 38: quarry.v1.Piece
+	(*CellLateness)(nil),    // 12: quarry.v1.CellLateness
+	(*LateRun)(nil),         // 13: quarry.v1.LateRun
+	(*CellHoldings)(nil),    // 14: quarry.v1.CellHoldings
+	(*PoolHoldings)(nil),    // 15: quarry.v1.PoolHoldings
+	(*UserHolding)(nil),     // 16: quarry.v1.UserHolding
+	(*CellCensus)(nil),      // 17: quarry.v1.CellCensus
+	(*BuilderGroup)(nil),    // 18: quarry.v1.BuilderGroup
+	(*SystemChange)(nil),    // 19: quarry.v1.SystemChange
+	(*CellOffers)(nil),      // 20: quarry.v1.CellOffers
+	(*PoolOffer)(nil),       // 21: quarry.v1.PoolOffer
+	(*LoanRequest)(nil),     // 22: quarry.v1.LoanRequest
+	(*LoanGrant)(nil),       // 23: quarry.v1.LoanGrant
+	(*PassedMessage)(nil),   // 24: quarry.v1.PassedMessage
+	(*LoanOnBuilder)(nil),   // 25: quarry.v1.LoanOnBuilder
+	(*CellPost)(nil),        // 26: quarry.v1.CellPost
+	(*CellTable)(nil),       // 27: quarry.v1.CellTable
+	(*BuilderMove)(nil),     // 28: quarry.v1.BuilderMove
+	(*ChangeRequest)(nil),   // 29: quarry.v1.ChangeRequest
+	(*Fact)(nil),            // 30: quarry.v1.Fact
+	(*PlatformImage)(nil),   // 31: quarry.v1.PlatformImage
+	(*NodeStatus)(nil),      // 32: quarry.v1.NodeStatus
+	(*ClusterSnapshot)(nil), // 33: quarry.v1.ClusterSnapshot
+	(*LeaseName)(nil),       // 34: quarry.v1.LeaseName
+	(*OfferedAudits)(nil),   // 35: quarry.v1.OfferedAudits
+	(*Task)(nil),            // 36: quarry.v1.Task
+	(*BuilderState)(nil),    // 37: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),   // 38: quarry.v1.LeaderMessage
+	(*BuilderMessage)(nil),  // 39: quarry.v1.BuilderMessage
+	(*Piece)(nil),           // 40: quarry.v1.Piece
 }
 var file_hosting_proto_depIdxs = []int32{
-	24, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
-	25, // 1: quarry.v1.CellAppointment.table:type_name -> quarry.v1.CellTable
-	24, // 2: quarry.v1.CellMeeting.caller:type_name -> quarry.v1.CellPost
-	24, // 3: quarry.v1.CellMeeting.callee:type_name -> quarry.v1.CellPost
-	24, // 4: quarry.v1.CellOrders.posts:type_name -> quarry.v1.CellPost
+	26, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
+	27, // 1: quarry.v1.CellAppointment.table:type_name -> quarry.v1.CellTable
+	26, // 2: quarry.v1.CellMeeting.caller:type_name -> quarry.v1.CellPost
+	26, // 3: quarry.v1.CellMeeting.callee:type_name -> quarry.v1.CellPost
+	26, // 4: quarry.v1.CellOrders.posts:type_name -> quarry.v1.CellPost
 	3,  // 5: quarry.v1.CellOrders.questions:type_name -> quarry.v1.FarmQuestion
-	26, // 6: quarry.v1.CellOrders.moves:type_name -> quarry.v1.BuilderMove
-	27, // 7: quarry.v1.FarmQuestion.change:type_name -> quarry.v1.ChangeRequest
-	28, // 8: quarry.v1.CellReport.facts:type_name -> quarry.v1.Fact
+	28, // 6: quarry.v1.CellOrders.moves:type_name -> quarry.v1.BuilderMove
+	29, // 7: quarry.v1.FarmQuestion.change:type_name -> quarry.v1.ChangeRequest
+	30, // 8: quarry.v1.CellReport.facts:type_name -> quarry.v1.Fact
 	5,  // 9: quarry.v1.CellReport.summary:type_name -> quarry.v1.CellSummary
 	8,  // 10: quarry.v1.CellReport.replies:type_name -> quarry.v1.FarmReply
 	6,  // 11: quarry.v1.CellSummary.lines:type_name -> quarry.v1.PoolLine
-	29, // 12: quarry.v1.CellSummary.canary_images:type_name -> quarry.v1.PlatformImage
+	31, // 12: quarry.v1.CellSummary.canary_images:type_name -> quarry.v1.PlatformImage
 	7,  // 13: quarry.v1.PoolLine.waiting:type_name -> quarry.v1.WaitingUser
-	30, // 14: quarry.v1.FarmReply.builders:type_name -> quarry.v1.NodeStatus
-	31, // 15: quarry.v1.FarmReply.snapshot:type_name -> quarry.v1.ClusterSnapshot
+	32, // 14: quarry.v1.FarmReply.builders:type_name -> quarry.v1.NodeStatus
+	33, // 15: quarry.v1.FarmReply.snapshot:type_name -> quarry.v1.ClusterSnapshot
 	9,  // 16: quarry.v1.FarmReply.loads:type_name -> quarry.v1.LoadPart
 	10, // 17: quarry.v1.LoadPart.builders:type_name -> quarry.v1.Demand
 	10, // 18: quarry.v1.LoadPart.busy:type_name -> quarry.v1.Demand
 	10, // 19: quarry.v1.LoadPart.waiting:type_name -> quarry.v1.Demand
 	10, // 20: quarry.v1.LoadPart.stranded:type_name -> quarry.v1.Demand
-	15, // 21: quarry.v1.CellLoans.census:type_name -> quarry.v1.CellCensus
-	20, // 22: quarry.v1.CellLoans.requests:type_name -> quarry.v1.LoanRequest
-	32, // 23: quarry.v1.CellLoans.returned:type_name -> quarry.v1.LeaseName
-	22, // 24: quarry.v1.CellLoans.to_builders:type_name -> quarry.v1.PassedMessage
-	20, // 25: quarry.v1.CellLoans.claims:type_name -> quarry.v1.LoanRequest
-	18, // 26: quarry.v1.CellLoans.offers:type_name -> quarry.v1.CellOffers
-	32, // 27: quarry.v1.CellLoans.queued:type_name -> quarry.v1.LeaseName
-	32, // 28: quarry.v1.CellLoans.declined:type_name -> quarry.v1.LeaseName
-	21, // 29: quarry.v1.CellLoans.grants:type_name -> quarry.v1.LoanGrant
-	22, // 30: quarry.v1.CellLoans.from_builders:type_name -> quarry.v1.PassedMessage
-	23, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
-	23, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
-	23, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
-	33, // 34: quarry.v1.CellLoans.audits:type_name -> quarry.v1.OfferedAudits
-	12, // 35: quarry.v1.CellLoans.holdings:type_name -> quarry.v1.CellHoldings
-	13, // 36: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
-	14, // 37: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
-	16, // 38: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
-	17, // 39: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
-	19, // 40: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
-	32, // 41: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
-	34, // 42: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
-	32, // 43: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
-	35, // 44: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
-	36, // 45: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
-	37, // 46: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
-	32, // 47: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
-	38, // 48: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
-	38, // 49: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
-	38, // 50: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
-	38, // 51: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
-	50, // [50:52] is the sub-list for method output_type
-	48, // [48:50] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	17, // 21: quarry.v1.CellLoans.census:type_name -> quarry.v1.CellCensus
+	22, // 22: quarry.v1.CellLoans.requests:type_name -> quarry.v1.LoanRequest
+	34, // 23: quarry.v1.CellLoans.returned:type_name -> quarry.v1.LeaseName
+	24, // 24: quarry.v1.CellLoans.to_builders:type_name -> quarry.v1.PassedMessage
+	22, // 25: quarry.v1.CellLoans.claims:type_name -> quarry.v1.LoanRequest
+	20, // 26: quarry.v1.CellLoans.offers:type_name -> quarry.v1.CellOffers
+	34, // 27: quarry.v1.CellLoans.queued:type_name -> quarry.v1.LeaseName
+	34, // 28: quarry.v1.CellLoans.declined:type_name -> quarry.v1.LeaseName
+	23, // 29: quarry.v1.CellLoans.grants:type_name -> quarry.v1.LoanGrant
+	24, // 30: quarry.v1.CellLoans.from_builders:type_name -> quarry.v1.PassedMessage
+	25, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
+	25, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
+	25, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
+	35, // 34: quarry.v1.CellLoans.audits:type_name -> quarry.v1.OfferedAudits
+	12, // 35: quarry.v1.CellLoans.lateness:type_name -> quarry.v1.CellLateness
+	14, // 36: quarry.v1.CellLoans.holdings:type_name -> quarry.v1.CellHoldings
+	13, // 37: quarry.v1.CellLateness.runs:type_name -> quarry.v1.LateRun
+	15, // 38: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
+	16, // 39: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
+	18, // 40: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
+	19, // 41: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
+	21, // 42: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
+	34, // 43: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
+	36, // 44: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
+	34, // 45: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
+	37, // 46: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
+	38, // 47: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
+	39, // 48: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
+	34, // 49: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
+	40, // 50: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
+	40, // 51: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
+	40, // 52: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
+	40, // 53: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
+	52, // [52:54] is the sub-list for method output_type
+	50, // [50:52] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_hosting_proto_init() }
@@ -2312,7 +2435,7 @@ func file_hosting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hosting_proto_rawDesc), len(file_hosting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -450,6 +450,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A leader held all observations of failures, and all past events for a late client](leader-holds-observations-and-events.md) | Bounds where they arrive. |
 | [Many caches in memory weighed less than they kept](caches-weighed-too-little.md) | Weights are compared with the heap. |
 | [Steps got backups though no builder was at fault](needless-backups.md) | A few votes, or one stall, made a straggler. |
+| [With several cells, steps got backups though they were slow everywhere](backups-across-cells.md) | Lateness was compared within one cell. |
 | [Beside a very large build, a failover left steps that nothing could stop](adopted-steps-without-an-owner.md) | A lease now names a build. |
 | [Pacing cost a batch build its turn, and its tenth](pacing-cost-a-turn.md) | No slack while slots are contested. |
 | [A deposed leader denied a step that `steps` had listed](answers-of-a-deposed-leader.md) | insight asked no majority |
@@ -639,4 +640,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A project's own `test` target passes without a test](own-test-target-without-tests.md) | fixed |
 | [A mark hid an edit of a source that another rule names](mark-hides-another-rule.md) | fixed |
 | [One build tries the URLs of only one fetch of a file](two-lists-in-one-build.md) | open |
-| [With several cells, a step fails for memory that another builder has](memory-across-cells.md) | open |
+| [With several cells, a step failed for memory that another builder had](memory-across-cells.md) | fixed |

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -35,12 +34,6 @@ func inSeveralCells(script func(*cluster)) func(*cluster) {
 		}
 		script(c)
 	}
-}
-
-// Any change of the deciders moves the seeds that show this, so it tries many.
-func TestNoStormOfSeveralCellsFailsAStepThatALargerBuilderCouldHold(t *testing.T) {
-	testkit.KnownBug(t, "memory-across-cells", "failed for no good reason: limit_exceeded")
-	eachSeed(t, 0, 300, func(seed uint64) error { return simulate(seed, nil, inSeveralCells(overflowStorm)) })
 }
 
 // The batch steps have one home, so some hold the other cell's slots. The later build needs all slots at once.

@@ -19,6 +19,7 @@ type Loans struct {
 	Census   *Census // nil if it is as before. The first comes with the greeting
 
 	Holdings *Holdings // likewise
+	Lateness *Lateness // once a second, even if no run is late
 
 	// From a home cell:
 	Requests   []LoanRequest
@@ -41,6 +42,19 @@ type Loans struct {
 	Lost         []LostLoan
 	// Greeted comes once on each stream: by now its builders have restated all the leases that they have of this home.
 	Greeted bool
+}
+
+// Lateness lists a cell's runs that have taken over twice their usual time. The other cells need it in order to tell a
+// slow builder from a command that has become slow everywhere.
+type Lateness struct {
+	Runs    []LateRun     // for each command, the latest run on each builder
+	Overrun time.Duration // the most that a run has lately lost while its builder's processors were full
+}
+
+// A LateRun has yet to end.
+type LateRun struct {
+	Key  uint64 // of its step's name and command, as the dispatcher's table of past runs has it
+	Took time.Duration
 }
 
 // Holdings say who has a cell's slots, so that fair shares can be judged for the whole farm.

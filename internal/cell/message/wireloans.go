@@ -36,6 +36,9 @@ func (l *Loans) Wire() *wire.CellLoans {
 	if l.Holdings != nil {
 		encoded.Holdings = &wire.CellHoldings{Pools: each(l.Holdings.Pools, fromHoldings)}
 	}
+	if late := l.Lateness; late != nil {
+		encoded.Lateness = &wire.CellLateness{Runs: each(late.Runs, fromLateRun), Overrun: late.Overrun.Microseconds()}
+	}
 	return encoded
 }
 
@@ -70,7 +73,18 @@ func ToLoans(l *wire.CellLoans) *Loans {
 	if l.GetHoldings() != nil {
 		loans.Holdings = &Holdings{Pools: each(l.GetHoldings().GetPools(), toHoldings)}
 	}
+	if late := l.GetLateness(); late != nil {
+		loans.Lateness = &Lateness{Runs: each(late.GetRuns(), toLateRun), Overrun: wire.Micros(late.GetOverrun())}
+	}
 	return loans
+}
+
+func fromLateRun(r LateRun) *wire.LateRun {
+	return &wire.LateRun{Key: r.Key, Took: r.Took.Microseconds()}
+}
+
+func toLateRun(r *wire.LateRun) LateRun {
+	return LateRun{Key: r.GetKey(), Took: wire.Micros(r.GetTook())}
 }
 
 func fromHoldings(p PoolHoldings) *wire.PoolHoldings {

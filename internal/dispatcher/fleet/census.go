@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -60,9 +61,8 @@ func (f *Fleet[B, P]) kindOf(b *Builder[B, P]) message.BuilderKind {
 
 // SetCensus takes another cell's, or nil if nothing is known of that cell any longer.
 func (f *Fleet[B, P]) SetCensus(cell int, census *message.Census) {
-	if census == nil {
-		census = &message.Census{}
-	}
+	earlier := cmp.Or(f.censuses[cell], &message.Census{})
+	f.censuses[cell], census = census, cmp.Or(census, &message.Census{})
 	ofCell := func(g Group) bool { return g.Cell == cell }
 	for _, p := range f.Pools {
 		p.Elsewhere = slices.DeleteFunc(p.Elsewhere, ofCell)
@@ -78,11 +78,11 @@ func (f *Fleet[B, P]) SetCensus(cell int, census *message.Census) {
 		}
 	}
 	for _, change := range census.Changes {
-		if p := f.platform(change.Platform); !slices.Contains(f.changesIn[cell], change) {
+		if p := f.platform(change.Platform); !slices.Contains(earlier.Changes, change) {
 			p.LastChange, p.ChangedFile = change.Description, change.File
 		}
 	}
-	f.changesIn[cell], f.placer.Elsewhere = census.Changes, 0
+	f.placer.Elsewhere = 0
 	for _, p := range f.Pools {
 		builders, _ := countElsewhere(p.Elsewhere, func(*Group) bool { return true })
 		f.placer.Elsewhere += builders
@@ -121,6 +121,12 @@ func (p *Pool[B, P]) SlotsIn(cell int) (slots int) {
 		}
 	}
 	return slots
+}
+
+// FarmMembers returns the number of Members in all cells.
+func (p *Pool[B, P]) FarmMembers() int {
+	builders, _ := countElsewhere(p.Elsewhere, func(*Group) bool { return true })
+	return len(p.Members) + builders
 }
 
 // FarmSlots is Slots for all cells.

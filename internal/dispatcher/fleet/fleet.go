@@ -55,13 +55,14 @@ type Fleet[B, P any] struct {
 	cell     int // its number
 	employer Employer[B, P]
 	placer   *placement.Placer
-	now      time.Duration // since the term began
+	recorded func() []*wire.BuilderSeen // the ledger's builders, of all cells
+	now      time.Duration              // since the term began
 
 	builders    map[string]*Builder[B, P]
 	roster      []*Builder[B, P] // in order, since maps have none
 	connections map[Connection]*Builder[B, P]
 	platforms   map[string]*Platform[B, P]
-	changesIn   map[int][]message.SystemChange // by cell, as of its last census
+	censuses    map[int]*message.Census // the latest of each other cell that is in touch
 	floor       step.Floor
 	rollCall    rollCall
 	// CacheInDoubt says that several cache nodes are silent, and that the others can prove no blob missing.
@@ -79,10 +80,11 @@ type Fleet[B, P any] struct {
 
 // New returns the fleet of a cell's epoch that has just begun, from what the ledger holds.
 func New[B, P any](
-	cell int, employer Employer[B, P], placer *placement.Placer, images []*wire.PlatformImage, roster []*wire.BuilderSeen,
+	cell int, employer Employer[B, P], placer *placement.Placer, images []*wire.PlatformImage,
+	recorded func() []*wire.BuilderSeen,
 ) *Fleet[B, P] {
 	f := &Fleet[B, P]{
-		cell: cell, employer: employer, placer: placer, changesIn: map[int][]message.SystemChange{},
+		cell: cell, employer: employer, placer: placer, recorded: recorded, censuses: map[int]*message.Census{},
 		builders: map[string]*Builder[B, P]{}, connections: map[Connection]*Builder[B, P]{}, platforms: map[string]*Platform[B, P]{},
 	}
 	for _, image := range images {
@@ -90,7 +92,7 @@ func New[B, P any](
 		p.Image = wire.ToDigest(image.GetImage())
 		p.proposed = p.Image
 	}
-	for _, seen := range roster {
+	for _, seen := range recorded() {
 		if int(seen.GetCell()) == cell && seen.GetUp() {
 			f.restore(seen).expected = true
 			f.rollCall.expected++

@@ -46,7 +46,6 @@ func (b *Builder[B, P]) canBeSpared() bool {
 	if b.Pool == nil {
 		return false
 	}
-	members, _ := countElsewhere(b.Pool.Elsewhere, func(*Group) bool { return true })
 	working, widest := countElsewhere(b.Pool.Elsewhere, func(g *Group) bool { return !g.Sidelined })
 	replaced := widest >= b.Slots
 	for _, other := range b.Pool.Members {
@@ -54,7 +53,7 @@ func (b *Builder[B, P]) canBeSpared() bool {
 			working, replaced = working+1, replaced || other.Slots >= b.Slots
 		}
 	}
-	return replaced && 2*working >= members+len(b.Pool.Members)
+	return replaced && 2*working >= b.Pool.FarmMembers()
 }
 
 // Vindicate notes that a step has passed on b. If it had failed on another, then b is no worse than the others.

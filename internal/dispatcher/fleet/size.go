@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Size is what a builder has, or a step takes.
@@ -101,15 +102,24 @@ func (p *Platform[B, P]) Rereading(need Size) bool {
 func (b *Builder[B, P]) willWork() bool { return b.problem == "" && !b.draining && !b.leaving }
 
 // MayHold reports whether some builder of p may be large enough for a step, even one that takes no work for now, or
-// has lately gone.
+// has lately gone. A step fails if none may be. So the ledger speaks for other cells too: a census may have yet to
+// come, or may lack a builder that is moving. But only a census tells of a disk that is too small.
 func (f *Fleet[B, P]) MayHold(p *Platform[B, P], need Size) bool {
-	return slices.ContainsFunc(f.roster, func(b *Builder[B, P]) bool {
-		platform, memory := b.seen.GetPlatform(), b.seen.GetStepMemory()
+	holds := func(seen *wire.BuilderSeen, slots int, disk int64) bool {
+		platform, memory := seen.GetPlatform(), seen.GetStepMemory()
 		if memory == 0 { // it was last seen under protocol 8
 			platform, memory = p.Name, step.MaxMemory
 		}
-		return !f.isLongGone(b) && platform == p.Name && Size{b.Slots, memory, b.disk()}.Holds(need)
-	}) || anyElsewhere(p.elsewhere, func(g *Group) bool { return g.Size().Holds(need) })
+		return platform == p.Name && Size{slots, memory, disk}.Holds(need)
+	}
+	isOwn := func(b *Builder[B, P]) bool { return !f.isLongGone(b) && holds(b.seen, b.Slots, b.disk()) }
+	isRecorded := func(seen *wire.BuilderSeen) bool {
+		cell, retired := int(seen.GetCell()), seen.GetDraining() && !seen.GetUp() // the ledger keeps those for ever
+		return cell != f.cell && (f.censuses[cell] == nil || need.Disk == 0 && !retired) &&
+			holds(seen, int(seen.GetSlots()), math.MaxInt64)
+	}
+	return slices.ContainsFunc(f.roster, isOwn) || slices.ContainsFunc(f.recorded(), isRecorded) ||
+		anyElsewhere(p.elsewhere, func(g *Group) bool { return g.Size().Holds(need) })
 }
 
 // Finishing returns the sizes of p's builders that take no work only because they will exit after their present steps.

@@ -162,8 +162,7 @@ func (p *punctuality) compare(now time.Duration, pool float64) {
 
 func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	p.measure(elapsed)
-	members, _ := countElsewhere(p.Elsewhere, func(*Group) bool { return true })
-	members += len(p.Members)
+	members := p.FarmMembers()
 	sound, widestSound := countElsewhere(p.Elsewhere, func(g *Group) bool {
 		return !g.Outlier && !g.Starved && !g.Suspect && !g.Impaired
 	})
