@@ -24,7 +24,7 @@ One identity may come with many lists of URLs, and a dead mirror in one branch m
 
 The report carries the command's digest, so this holds for a lease that a new leader has adopted. The digest covers the timeout too, so an impatient build cannot fail a patient one.
 
-At first a build waited until the other's URLs had failed. A tester measured 123 s behind a server that stalled. Now its own URLs are tried beside the others after 5 s, and the first success ends both runs. [One build with two lists](bugs/two-lists-in-one-build.md) is still open.
+At first a build waited until the other's URLs had failed. A tester measured 123 s behind a server that stalled. Now its own URLs are tried beside the others after 5 s, and the first success ends both runs. [One build with two lists](bugs/two-lists-in-one-build.md) tries them in turn.
 
 ## The prefixes
 

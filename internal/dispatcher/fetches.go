@@ -1,7 +1,6 @@
 package dispatcher
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -134,12 +133,12 @@ func (in *inspector) whyHeld(b *build) *wire.Wait {
 // failFetch takes the failure of a fetch, with the digest of the command that was tried. Nothing keeps it for a build
 // that has yet to ask again after a failover: one more download harms nobody.
 func (bd *board) failFetch(t *task, a *attempt, tried []byte, failure *step.Failure) {
-	failure.Builder = a.builder.Name
+	failure.Builder, failure.Fetch = a.builder.Name, wire.ToDigest(tried)
 	for _, w := range slices.Clone(t.waiters()) {
 		if w.build.dropped || t.state == ended {
 			continue
 		}
-		if wanted := t.fetch.wants[w.build].Command.Digest(); bytes.Equal(wanted[:], tried) {
+		if t.fetch.wants[w.build].Command.Digest() == failure.Fetch {
 			bd.recordFailure(t.taskKey, failure, w)
 			bd.failOne(w.build, t, failure)
 		}

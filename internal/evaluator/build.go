@@ -96,6 +96,11 @@ type News struct {
 	Images  map[string]content.Digest // not nil if a platform has got its image
 }
 
+func (n News) hasFailedFetch() bool {
+	is := func(a *step.Answer) bool { return a.Failure != nil && a.Failure.Fetch != content.Digest{} }
+	return slices.ContainsFunc(n.Answers, is) || slices.ContainsFunc(n.Members, func(m step.GroupAnswer) bool { return is(m.Answer) })
+}
+
 // A Reader is the part of a World that changes nothing.
 type Reader interface {
 	reuse.World
@@ -434,6 +439,9 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 	}
 	if news.Images != nil {
 		b.images = news.Images
+	}
+	if news.hasFailedFetch() {
+		b.graph.Restart() // since the steps that wait for it may have given other URLs
 	}
 	var missing []content.Ref
 	var heldUp step.ID

@@ -49,6 +49,8 @@ type Failure struct {
 	// FailedRuns is how many earlier runs of the step had failed.
 	FailedRuns int
 	Reports    content.Ref // as in an Entry, of the step's last attempt
+	// Fetch is the Digest of the command that a fetch has tried. The failure does not hold for one with other URLs.
+	Fetch content.Digest
 }
 
 // MaxLabelBytes bounds a step's name where it is copied only for people to read. The name itself has no bound.

@@ -328,6 +328,7 @@ type Failure struct {
 	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`                          // of its last attempt, if it had one
 	FailedRuns    uint32                 `protobuf:"varint,72,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	Reports       *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                         // as in TraceEntry, of its last attempt
+	Fetch         []byte                 `protobuf:"bytes,153,opt,name=fetch,proto3" json:"fetch,omitempty"`                             // of a fetch: the digest of the command whose URLs were tried
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +429,13 @@ func (x *Failure) GetFailedRuns() uint32 {
 func (x *Failure) GetReports() *Ref {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *Failure) GetFetch() []byte {
+	if x != nil {
+		return x.Fetch
 	}
 	return nil
 }
@@ -1385,7 +1393,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05tally\x18, \x01(\x04B\x04\x80\xb5\x18\tR\x05tally\x12 \n" +
 	"\bbackdate\x18- \x01(\rB\x04\x80\xb5\x18\n" +
 	"R\bbackdateB\t\n" +
-	"\a_period\"\x95\x02\n" +
+	"\a_period\"\xb2\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1397,7 +1405,9 @@ const file_common_proto_rawDesc = "" +
 	"\abuilder\x18G \x01(\tR\abuilder\x12\x1f\n" +
 	"\vfailed_runs\x18H \x01(\rR\n" +
 	"failedRuns\x12)\n" +
-	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\"\x98\x03\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12\x1b\n" +
+	"\x05fetch\x18\x99\x01 \x01(\fB\x04\x80\xb5\x18\n" +
+	"R\x05fetch\"\x98\x03\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +

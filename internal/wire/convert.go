@@ -138,10 +138,14 @@ func FromFailure(f *step.Failure) *Failure {
 	if f == nil {
 		return nil
 	}
+	var fetch []byte
+	if f.Fetch != (content.Digest{}) {
+		fetch = f.Fetch[:]
+	}
 	return &Failure{
 		Name: string(f.Name), Message: []byte(f.Message), Step: []byte(f.Step), Id: f.ID[:], Observed: f.Observed,
 		Chain: FromNames(f.Chain), Log: FromRef(f.Log), Builder: f.Builder, FailedRuns: uint32(f.FailedRuns),
-		Reports: FromRef(f.Reports),
+		Reports: FromRef(f.Reports), Fetch: fetch,
 	}
 }
 
@@ -153,7 +157,7 @@ func ToFailure(f *Failure) *step.Failure {
 	return &step.Failure{
 		Name: step.FailureName(f.GetName()), Message: string(f.GetMessage()), Step: string(f.GetStep()), ID: ToDigest(f.GetId()),
 		Chain: ToNames(f.GetChain()), Observed: f.GetObserved(), Log: ToRef(f.GetLog()), Builder: f.GetBuilder(),
-		FailedRuns: int(f.GetFailedRuns()), Reports: ToRef(f.GetReports()),
+		FailedRuns: int(f.GetFailedRuns()), Reports: ToRef(f.GetReports()), Fetch: ToDigest(f.GetFetch()),
 	}
 }
 

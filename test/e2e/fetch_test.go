@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -103,16 +102,34 @@ func TestAFetchDoesNotWaitForAnothersStalledServer(t *testing.T) {
 }
 
 func TestOneBuildTriesTheURLsOfEachFetch(t *testing.T) {
-	testkit.KnownBug(t, "two-lists-in-one-build", "the good URL was never asked")
 	t.Parallel()
 	s := newFileServer(t)
 	w := harness.Up(t, small("--fetch-from", s.URL)...).Workspace(t)
-	for i, order := range [][2]string{{"/absent/", "/"}, {"/", "/absent/"}} {
-		steps := harness.Steps{"a": s.fetch(fmt.Sprint(order[0], i)), "b": s.fetch(fmt.Sprint(order[1], i))}
-		project := w.WriteRecipe("build.json", recipe{Steps: steps, Outputs: names{"a": "a^out", "b": "b^out"}})
-		s.asked.Store(0)
-		if w.Quarry("build", project, "--keep-going").Code != 0 && s.asked.Load() < 2 {
-			t.Error("the good URL was never asked")
+	const names = "abc"
+	for good := range names { // whichever the build comes to first
+		r := recipe{Steps: harness.Steps{}, Outputs: map[string]string{}}
+		for i, name := range strings.Split(names, "") {
+			file := fmt.Sprint("/absent/", name, "/", good)
+			if i == good {
+				file = fmt.Sprint("/", good)
+			}
+			r.Steps[name], r.Outputs[name] = s.fetch(file), "after "+name+"^out"
+			r.Steps["after "+name] = harness.Step{
+				Inputs: map[string]any{"in": name + "^out"}, Run: []string{"cp", "in", name}, Outputs: map[string]string{"out": name},
+			}
+		}
+		id := w.Detach(w.WriteRecipe("build.json", r), "--keep-going")
+		told := w.Quarry("wait", id).Stderr
+		how := map[string]string{}
+		for _, line := range w.Steps(id) {
+			how[line.Name] = line.How
+		}
+		for i, name := range strings.Split(names, "") {
+			// A dead URL does not matter once another has given the file.
+			hasFailed := i != good && how[name] == "failed" && strings.Contains(told, "/absent/"+name+"/")
+			if how["after "+name] != "ran" && !hasFailed {
+				t.Errorf("with a good URL in %c, %s neither had the file nor failed for its own URL: %v\n%s", names[good], name, how, told)
+			}
 		}
 	}
 }

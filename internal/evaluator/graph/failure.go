@@ -53,6 +53,24 @@ func (f *failures) noteAnswered(answer *step.Answer) {
 		f.answered = map[step.ID]*step.Failure{}
 	}
 	f.answered[answer.ID] = answer.Failure
+	f.config.NoteFetch(answer.ID, answer.Failure)
+}
+
+// NoteFetch takes any failure of an identity. If that is a fetch's, steps that give other URLs for the same file go on
+// to the identity's successor. So all else can keep one want and one failure for each identity of a build.
+func (c *Config) NoteFetch(id step.ID, failure *step.Failure) {
+	if failure.Fetch == (content.Digest{}) {
+		return
+	} else if c.FailedFetches == nil {
+		c.FailedFetches = map[step.ID]content.Digest{}
+	}
+	c.FailedFetches[id] = failure.Fetch
+}
+
+// failedWithOtherURLs reports whether a step of a page must go on to the successor of an identity.
+func (c *Config) failedWithOtherURLs(id step.ID, page *Page, index int) bool {
+	tried, failed := c.FailedFetches[id]
+	return failed && tried != page.Command(index).Digest()
 }
 
 // failRun is fail for a step whose identity has been answered with a failure.

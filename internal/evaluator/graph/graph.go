@@ -37,6 +37,8 @@ type Config struct {
 	WasCarried func(key step.ID) bool
 	// OutputRoutes, if set, gives the route to the recipe that each output opens, since Recipe only stands in for another.
 	OutputRoutes map[string]string
+	// FailedFetches has the failures of fetches so far: see Config.NoteFetch.
+	FailedFetches map[step.ID]content.Digest
 	// RunsSteps is false for a query, which goes on beside a failure.
 	RunsSteps bool
 }

@@ -111,7 +111,7 @@ func (r *Result) isIn(quarantine *step.Quarantine, of *resolution) bool {
 	return false
 }
 
-// successor returns what r's step comes to once the entry of its identity is in quarantine.
+// successor returns what r's step comes to once the entry of its identity is in quarantine, or see Config.NoteFetch.
 func (r *resolution) successor() *resolution {
 	if r.next.Load() == nil {
 		r.next.CompareAndSwap(nil, &resolution{id: step.Successor(r.id), generation: r.generation + 1, image: r.image, workspace: r.workspace})

@@ -49,6 +49,9 @@ func (rs *resolver) resolveCommand(n *node, page *Page, inputs []*content.Node) 
 func (rs *resolver) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge) {
 	index := int(n.at.index)
 	r, result := rs.recall(n, visit.resolution)
+	for rs.config.failedWithOtherURLs(r.id, page, index) {
+		r, result = rs.recall(n, r.successor())
+	}
 	switch {
 	case result != nil && rs.config.Policy.Accepts(r.id, &result.Entry):
 		if rs.sample.draws(&result.Entry, &rs.config) {

@@ -79,6 +79,7 @@ func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, wor
 	v.failures, v.rerun = map[step.ID]*step.Failure{}, map[step.ID]*step.Entry{}
 	v.unresolved, v.unreached = map[string]*step.Failure{}, map[step.ID]bool{}
 	for _, failure := range ending.Failures {
+		config.NoteFetch(failure.ID, failure)
 		if v.failures[failure.ID] = failure; failure.ID == (step.ID{}) {
 			v.unresolved[failure.Step] = failure
 		} else {
