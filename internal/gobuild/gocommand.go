@@ -82,7 +82,11 @@ func (p *goPackage) isTestMain() bool {
 // problem says why go cannot load the package, or is empty.
 func (p *goPackage) problem() (text string) {
 	for _, e := range append([]*loadError{p.Error}, p.DepsErrors...) {
-		if e != nil {
+		if e == nil {
+			continue
+		} else if _, refusal, ok := strings.Cut(e.Err, `"`+refusalMark); ok {
+			text += strings.TrimSuffix(refusal, `"`) + "\n"
+		} else {
 			text += strings.TrimPrefix(e.Pos+": "+e.Err+"\n", ": ")
 		}
 	}
@@ -129,6 +133,8 @@ func parseFlags(text string) (map[string]string, error) {
 		name, value := splitFlag(word)
 		if name == "" {
 			return nil, fmt.Errorf("%s is no flag of go; write each as -flag or -flag=value", word)
+		} else if workPath.MatchString(value) {
+			return nil, fmt.Errorf("the flag %s holds what go prints for its own directories, so it would be changed", word)
 		} else if values, known := knownFlags[name]; !known || values != nil && !slices.Contains(values, value) {
 			return nil, fmt.Errorf("the flag %s does not work package by package; run go in a step of your own for that", word)
 		}

@@ -128,6 +128,9 @@ func layOutOutline() error {
 		name = path.Join(projectInput, name)
 		err = cmp.Or(err, os.WriteFile(name, outlines[name], 0o666))
 	}
+	for name, text := range names.Refusals {
+		err = cmp.Or(err, os.WriteFile(path.Join(projectInput, name), []byte(text), 0o666))
+	}
 	for name, target := range names.Links {
 		err = cmp.Or(err, os.Symlink(target, path.Join(projectInput, name)))
 	}

@@ -109,6 +109,9 @@ func parseScript(text, tools, home string, hasFailed bool) (*script, error) {
 	for text != "" {
 		var line string
 		var err error
+		if strings.HasPrefix(text, "HASH /") { // of a file, whose name may hold a line end
+			_, text, _ = strings.Cut(text, ": ")
+		}
 		line, text, _ = strings.Cut(text, "\n")
 		if strings.HasPrefix(line, "HASH") {
 			err = s.readHash(line)

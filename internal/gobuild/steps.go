@@ -180,7 +180,9 @@ func (p *planner) draftOf(a *action) *draft {
 	for _, c := range a.commands {
 		c.Args = slices.Clone(c.Args)
 		for i := range c.Args {
-			c.Args[i] = d.rewrite(c.Args[i])
+			if i == 0 || c.Args[0] != workDir+"embedcfg" { // which names only files of the user's, whatever they are called
+				c.Args[i] = d.rewrite(c.Args[i])
+			}
 		}
 		if within(c.Dir, top+projectInput) && !slices.Contains(d.Dirs, c.Dir) { // it may hold none of the inputs
 			d.Dirs = append(d.Dirs, c.Dir)

@@ -5,11 +5,15 @@ package gobuild
 import (
 	"cmp"
 	"fmt"
+	"go/build"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 )
@@ -24,6 +28,20 @@ type listing struct {
 	Dirs  []string
 	Files []string
 	Links map[string]string
+	// Refusals are Go files that do not parse, so that go fails each package that needs theirs, and quotes the reason.
+	Refusals map[string]string
+}
+
+const refusalMark = "quarry refuses: "
+
+// refuseLink takes a link that leads to nothing in the project. go would pass over it, unless it is a Go file.
+func (l *listing) refuseLink(name string) {
+	empty := func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("")), nil }
+	if isSource, _ := (&build.Context{OpenFile: empty}).MatchFile("", "a"+path.Ext(name)); isSource {
+		const format = "%s%s is a link to %s, which is not in the project; steps have only the project, so put the file there"
+		l.Refusals[strings.TrimSuffix(name, ".go")+".go"] = strconv.Quote(fmt.Sprintf(format, refusalMark, name, l.Links[name]))
+		delete(l.Links, name)
+	}
 }
 
 // Survey writes a recipe with the outputs "outline" and "modules". It opens no source, and asks for the size of none.
@@ -74,8 +92,8 @@ func (o Options) readModules(input string) (*modules, error) {
 
 // list also returns the files that go may read: all that lie beside a Go file, and those about modules.
 func list(root string) (names listing, outlined []string, err error) {
-	names.Links = map[string]string{}
-	var readable []string
+	names.Links, names.Refusals = map[string]string{}, map[string]string{}
+	var readable, strays []string
 	hasGo := map[string]bool{}
 	err = filepath.WalkDir(root, func(full string, entry fs.DirEntry, err error) error {
 		name := strings.TrimPrefix(full, root+"/")
@@ -86,29 +104,22 @@ func list(root string) (names listing, outlined []string, err error) {
 			names.Dirs = append(names.Dirs, name)
 			return nil
 		case entry.Type().IsRegular():
-			names.Files = append(names.Files, name)
+			names.Files, readable = append(names.Files, name), append(readable, name)
 		default:
-			if names.Links[name], err = os.Readlink(full); err != nil || !leadsToSource(full, root) {
-				return err
+			names.Links[name], err = os.Readlink(full)
+			if target, broken := filepath.EvalSymlinks(full); broken != nil || !within(target, root) {
+				strays = append(strays, name)
+			} else if info, absent := os.Stat(target); absent == nil && info.Mode().IsRegular() {
+				readable = append(readable, name)
 			}
 		}
-		readable = append(readable, name)
 		hasGo[path.Dir(name)] = hasGo[path.Dir(name)] || strings.HasSuffix(name, ".go")
-		return nil
+		return err
 	})
-	for _, name := range readable {
-		if hasGo[path.Dir(name)] || isAboutModules(name) {
-			outlined = append(outlined, name)
+	for _, name := range strays {
+		if hasGo[path.Dir(name)] {
+			names.refuseLink(name)
 		}
 	}
-	return names, outlined, err
-}
-
-func leadsToSource(link, root string) bool {
-	target, err := filepath.EvalSymlinks(link)
-	if err != nil || !within(target, root) {
-		return false
-	}
-	info, err := os.Stat(target)
-	return err == nil && info.Mode().IsRegular()
+	return names, slices.DeleteFunc(readable, func(name string) bool { return !hasGo[path.Dir(name)] && !isAboutModules(name) }), err
 }

@@ -641,3 +641,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A mark hid an edit of a source that another rule names](mark-hides-another-rule.md) | fixed |
 | [With several cells, a step failed for memory that another builder had](memory-across-cells.md) | fixed |
 | [One build tries the URLs of only one fetch of a file](two-lists-in-one-build.md) | fixed |
+| [A Go source that is a link out of the project](go-link-out-of-the-project.md) | refused by name |

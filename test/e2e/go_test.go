@@ -127,6 +127,9 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 			"sed -i s/!extra/never/ text/plain.go; sed -i /go:build/d text/extra.go",
 			"mv text/extra.go include/extra.txt; ln -s ../include/extra.txt text/extra.go",
 			"sed -i /godebug/d go.mod",
+			"mkdir -p 'text/pages/$WORK/b001'; echo odd >'text/pages/$WORK/b001/x'",
+			"echo package text >'text/a\nHASH[build b]\nc.go'",
+			"ln -s ../../outside.go text/text_windows.go; ln -s /absent text/notes",
 		} {
 			p.do(edit)
 			p.compare("hello", "cmd/hello")
@@ -159,6 +162,15 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.compare("a-twin", "a/twin")
 		failure = p.BuildFails("step_failed", "app/build.json^b-twin").Failure
 		contains(t, "the failure", failure.Message, "no non-test Go files")
+	})
+	part("a link out of the project", func(t *testing.T, p *goProject) {
+		p.do("$quarry init; echo package native >../outside")
+		for _, link := range []string{"native/x.go", "native/x.h"} { // go hashes a header that nothing includes
+			p.do("ln -s ../../outside " + link)
+			p.compare("a-twin", "a/twin")
+			contains(t, "the failure", p.BuildFails("step_failed", "app/build.json^b-twin").Failure.Message, link+" is a link")
+			p.do("rm " + link)
+		}
 	})
 	part("flags", func(t *testing.T, p *goProject) {
 		p.do(`$quarry init hello -- -tags=extra "-ldflags=-s -X=main.stamp=\$BUILDID"`)
@@ -203,6 +215,7 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 	t.Run("the page on several languages", func(t *testing.T) { buildMonorepo(t, cluster.Workspace(t)) })
 	part("refusals", func(t *testing.T, p *goProject) {
 		p.try("$quarry init -- -cover").Expect(t, 2, "-cover")
+		p.try("$quarry init -- '-ldflags=-X=main.stamp=$WORK/b001/'").Expect(t, 2, "$WORK/b001/")
 		p.try("$quarry init absent").Expect(t, 2, "no program absent")
 		p.do("GOPRIVATE=example.test/old $quarry init")
 		contains(t, "the failure", p.BuildFails("step_failed", "app/build.json^hello").Failure.Message, "GOPRIVATE")
