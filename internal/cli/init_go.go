@@ -70,6 +70,8 @@ func newGoStepCommand() *cobra.Command {
 	flags.StringVar(&options.Dir, "dir", ".", "the project is in `DIR`, below the sources")
 	flags.StringVar(&options.Version, "go", "", "fail unless go has this `VERSION`")
 	flags.StringVar(&options.Platform, "platform", "", "run steps on the builders of the platform `NAME`")
+	flags.StringVar(&options.Name, "name", "", "offer a program at the top of the project as `NAME`")
+	flags.StringVar(&options.Choice, "choice", "", "choose among the tests by this `JSON`, and have them leave reports")
 	flags.BoolVar(&options.Tests, "tests", false, "plan the tests, and not the programs")
 	return cmd
 }

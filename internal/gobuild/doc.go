@@ -38,5 +38,7 @@ type Options struct {
 	Dir      string // of the go.mod or go.work, relative to the sources
 	Version  string // of go
 	Platform string
-	Tests    bool // plan them, and not the programs
+	Name     string // of a program in Dir itself
+	Tests    bool   // plan them, and not the programs
+	Choice   string // among those, as JSON; empty for the verdict of "go test"
 }

@@ -27,6 +27,7 @@ const testMark = " (test)"
 
 type planner struct {
 	Options
+	choice   chooser
 	recipe   *Recipe
 	goTool   goCommand
 	settings map[string]string
@@ -59,9 +60,13 @@ func (p *planner) offerPrograms(ctx context.Context, roots []*goPackage) error {
 	if err := p.ask(ctx, roots, goBuild(os.DevNull)...); err != nil {
 		return err
 	}
-	for _, root := range roots {
-		dir, _ := filepath.Rel(p.goTool.dir, root.Dir) // both are absolute
-		p.recipe.Outputs[ProgramOutput(dir)] = p.program(root) + "/" + programOut
+	dirs := make([]string, len(roots))
+	for i, root := range roots {
+		dirs[i], _ = filepath.Rel(p.goTool.dir, root.Dir) // both are absolute
+	}
+	for i, name := range programNames(dirs, p.Name) {
+		program := p.program(roots[i]) + "/" + programOut
+		p.recipe.Outputs[name], p.recipe.Outputs[ProgramOutput(dirs[i])] = program, program
 	}
 	tests := p.newGenerator("plan", "--go="+p.Version, "--tests")
 	for _, input := range []string{sourcesInput, outlineInput, modulesInput, gorootInput} {
@@ -74,7 +79,14 @@ func (p *planner) offerPrograms(ctx context.Context, roots []*goPackage) error {
 	return nil
 }
 
-func (p *planner) offerTests(ctx context.Context, roots []*goPackage) error {
+func (p *planner) offerTests(ctx context.Context, roots []*goPackage) (err error) {
+	if p.choice, err = readChoice(p.Choice); err != nil {
+		return err
+	}
+	roots = slices.DeleteFunc(roots, func(root *goPackage) bool {
+		_, isChosen := p.choose(root)
+		return !isChosen
+	})
 	if err := p.ask(ctx, roots, "test", "-count="+p.count()); err != nil {
 		return err
 	}
@@ -83,7 +95,11 @@ func (p *planner) offerTests(ctx context.Context, roots []*goPackage) error {
 		verdicts = append(verdicts, p.tests(root)...)
 	}
 	if !slices.ContainsFunc(roots, (*goPackage).hasTests) {
-		verdicts = append(verdicts, p.failure("no tests", "the project has no test"))
+		message := "the project has no test"
+		if p.choice.Pattern != "" {
+			message += " that matches " + p.choice.Pattern
+		}
+		verdicts = append(verdicts, p.failure("no tests", message))
 	}
 	for i := range verdicts {
 		verdicts[i] += "/" + passedOut
@@ -208,9 +224,9 @@ func (p *planner) program(root *goPackage) string {
 	case root.problem() != "":
 		return p.failure(name, root.problem())
 	case link == nil || root.hasProfile(): // go says what is wrong, or compiles every package anew
-		return p.leaveToGo(name, nil, goBuild(outDir+programOut, root.ImportPath)...)
+		return p.leaveToGo(nil, goBuild(outDir+programOut, root.ImportPath)...).add(name)
 	case p.settings["GOOS"] != "linux":
-		return p.leaveToGo(name, p.imports(link), goBuild(outDir+programOut, root.ImportPath)...)
+		return p.leaveToGo(p.imports(link), goBuild(outDir+programOut, root.ImportPath)...).add(name)
 	}
 	d := p.draftOf(link)
 	d.seeEverything() // the flags of cgo, or of the linker, may name any file
@@ -224,24 +240,28 @@ func (p *planner) program(root *goPackage) string {
 
 // tests returns the references to the outputs of all steps that make up the verdict of "go test" on a package.
 func (p *planner) tests(root *goPackage) (verdicts []string) {
-	name := "test " + root.ImportPath
+	flags, _ := p.choose(root)
+	byGo := func(imports []*archive) []string {
+		d := p.leaveToGo(imports, "test", "-count="+p.count(), root.ImportPath)
+		return d.addRuns(root.ImportPath, slices.Concat([]string{"-v", "-args"}, flags)...)
+	}
 	last := p.find(linking, root.ImportPath+".test")
 	if !root.hasTests() {
 		last = p.find(compiling, root.ImportPath)
 	}
 	if problem := p.problem(root); problem != "" {
-		return []string{p.failure(name, problem)}
+		return []string{p.failure("load "+root.ImportPath, problem)}
 	} else if last == nil || root.hasProfile() && root.hasTests() {
-		return []string{p.leaveToGo(name, nil, "test", "-count="+p.count(), root.ImportPath)}
+		return byGo(nil)
 	}
 	switch imports := p.imports(last); {
 	case root.usesCgo() || slices.ContainsFunc(imports, (*archive).hasNoStep):
-		return []string{p.leaveToGo(name, imports, "test", "-count="+p.count(), root.ImportPath)}
+		return byGo(imports)
 	case root.hasTests():
 		d := p.draftOf(last)
 		d.seeEverything()
 		d.Commands[len(d.Commands)-1].Dir = root.Dir
-		verdicts = append(verdicts, d.add(name))
+		verdicts = d.addRuns(root.ImportPath, flags...)
 	default:
 		verdicts = append(verdicts, p.archive(last).outputs)
 	}
@@ -259,13 +279,13 @@ func (p *planner) failure(name, message string) string {
 	return d.add(name)
 }
 
-// leaveToGo adds a step in which go itself does what the given archives leave to do.
-func (p *planner) leaveToGo(name string, imports []*archive, arguments ...string) string {
+// leaveToGo returns a step in which go itself does what the given archives leave to do.
+func (p *planner) leaveToGo(imports []*archive, arguments ...string) *draft {
 	d := p.newDraft()
 	d.seeEverything()
 	d.seed(imports)
 	d.then(command{Verb: runVerb, Dir: p.goTool.dir, Args: append([]string{p.goTool.program}, arguments...)})
-	return d.add(name)
+	return d
 }
 
 func (p *planner) fail(format string, arguments ...any) {

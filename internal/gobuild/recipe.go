@@ -22,6 +22,8 @@ type recipeStep struct {
 	Recipes   map[string]string `json:"recipes,omitempty"`
 	Workspace *struct{}         `json:"workspace,omitempty"`
 	Platform  string            `json:"platform,omitempty"`
+	Attempts  int               `json:"attempts,omitempty"`
+	Reports   map[string]string `json:"reports,omitempty"`
 	Fetch     *vendoring.Fetch  `json:"fetch,omitempty"`
 }
 

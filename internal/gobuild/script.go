@@ -213,7 +213,7 @@ func (s *script) readCommand(line string) error {
 	case tool == "vet":
 		s.action(vetting, line).addTool(run)
 	case strings.HasPrefix(tool, "$WORK/"):
-		run.Verb, run.Dir = testVerb, ""
+		run.Dir = ""
 		s.add(tool, run)
 	default:
 		a := s.action(compiling, line)

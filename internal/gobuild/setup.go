@@ -21,6 +21,11 @@ import (
 // oldestGo is the first release whose build IDs are those of [stamp].
 const oldestGo = "go1.24"
 
+const (
+	configureStep = "configure"
+	generated     = configureStep + "^build^" // and then the name of an output of its recipe
+)
+
 // recorded are the settings of go that can change what it builds. A recipe has those that the user has changed.
 var recorded = []string{
 	"AR", "CC", "CGO_CFLAGS", "CGO_CPPFLAGS", "CGO_CXXFLAGS", "CGO_ENABLED", "CGO_FFLAGS", "CGO_LDFLAGS", "CXX",
@@ -86,7 +91,7 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 	inputs, place := sourceInputs(dir, found)
 	inputs[programInput] = recipe.ProgramReference
 	o := Options{Dir: place, Platform: request.Platform}
-	survey, configure := o.newGenerator("survey"), o.newGenerator("plan", "--go="+settings["GOVERSION"])
+	survey, configure := o.newGenerator("survey"), o.newGenerator("plan", "--go="+settings["GOVERSION"], "--name="+filepath.Base(dir))
 	survey.Inputs, configure.Inputs, configure.Env = inputs, maps.Clone(inputs), env
 	survey.Env = map[string]string{
 		"GOPROXY": proxies(settings["GOPROXY"]), "GONOPROXY": settings["GONOPROXY"],
@@ -98,7 +103,7 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 	if env["GOROOT"] = settings["GOROOT"]; goroot != "" {
 		env["GOROOT"], configure.Inputs[gorootInput] = top+gorootInput, goroot
 	}
-	r.Image, r.Steps["survey"], r.Steps["configure"] = request.Image, survey, configure
+	r.Image, r.Steps["survey"], r.Steps[configureStep] = request.Image, survey, configure
 	return r, nil
 }
 
@@ -198,7 +203,6 @@ func offers(ctx context.Context, tool goCommand, found *modules, targets []strin
 			dirs = append(dirs, dir)
 		}
 	}
-	const generated = "configure^build^"
 	outputs, unknown := map[string]string{TestsOutput: generated + TestsOutput}, slices.Clone(targets)
 	for i, name := range programNames(dirs, filepath.Base(tool.dir)) {
 		names := func(target string) bool { return target == name || path.Clean(target) == dirs[i] }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -305,11 +306,13 @@ func (d *draft) seeEverything() {
 func (d *draft) add(name string) string {
 	file := "tasks/" + strconv.Itoa(len(d.planner.recipe.Steps))
 	d.planner.err = cmp.Or(d.planner.err, writeJSON(file, d.task))
-	d.step.Inputs[taskInput] = local(file)
-	name = d.planner.recipe.add(name, d.step)
-	if d.step.Workspace != nil {
+	s := *d.step
+	s.Inputs = maps.Clone(s.Inputs)
+	s.Inputs[taskInput] = local(file)
+	name = d.planner.recipe.add(name, &s)
+	if s.Workspace != nil {
 		return name + "^out/" + path.Base(outDir)
 	}
-	d.step.Outputs = map[string]string{"out": path.Base(outDir)}
+	s.Outputs = map[string]string{"out": path.Base(outDir)}
 	return name + "^out"
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"os"
@@ -39,6 +40,8 @@ type task struct {
 	Hash     []hashPart `json:",omitempty"` // the text that go hashes to identify the action
 	Dirs     []string   `json:",omitempty"` // to make first
 	Commands []command
+	Suite    string `json:",omitempty"` // the package whose tests get a report
+	Nonce    string `json:",omitempty"` // only changes the identity of the step
 }
 
 // A hashPart is some text, and then a gap, which at most one of the other fields fills.
@@ -59,7 +62,6 @@ const (
 	stampVerb    verb = "stamp"     // file: completes its build ID
 	runVerb      verb = "run"       // program, argument...
 	tryVerb      verb = "try"       // likewise, but it may fail
-	testVerb     verb = "test"      // likewise, with no word on the failure but its own
 	seedVerb     verb = "seed"      // puts the archives of this step in the cache of go
 	exportVerb   verb = "export"    // go, argument...: takes the archive whose path it prints
 	cgoFilesVerb verb = "cgo files" // go, argument...: has vet read the files that it lists
@@ -79,18 +81,34 @@ type performance struct {
 	task
 	action  [sha256.Size]byte
 	buildID string // as the tool is to write it
+	log     *os.File
 }
 
 // Perform carries out the task of this step.
 func Perform() error {
-	var p performance
+	p := performance{log: os.Stdout}
 	err := readJSON(taskInput, &p.task)
 	for _, dir := range append(p.Dirs, workDir+"exe", outDir) {
 		err = cmp.Or(err, os.MkdirAll(dir, 0o777))
 	}
 	if err := cmp.Or(err, p.identify()); err != nil {
 		return err
+	} else if p.Suite == "" {
+		return p.doAll()
 	}
+	if p.log, err = os.Create(workDir + "log"); err != nil { // a pipe would be held open by what a test leaves running
+		return err
+	}
+	defer p.log.Close()
+	failure := p.doAll()
+	printed, unread := os.ReadFile(p.log.Name())
+	suite, log := readTests(p.Suite, string(printed), failure)
+	fmt.Print(log)
+	report, _ := xml.MarshalIndent(suite, "", "  ") // it has only strings and numbers
+	return cmp.Or(failure, unread, writeFile(reportFile, append([]byte(xml.Header), report...)))
+}
+
+func (p *performance) doAll() error {
 	for _, c := range p.Commands {
 		if err := p.do(c); err != nil {
 			return err
@@ -142,7 +160,7 @@ func (p *performance) do(c command) error {
 		return pack(c.Args[0], c.Args[1:])
 	case stampVerb:
 		return stamp(c.Args[0], p.buildID)
-	case runVerb, testVerb:
+	case runVerb:
 		if err := p.process(c).Run(); err != nil {
 			return fmt.Errorf("%s: %w", path.Base(c.Args[0]), err)
 		}
@@ -153,9 +171,9 @@ func (p *performance) do(c command) error {
 	case seedVerb:
 		return cmp.Or(quietTelemetry(), seedCache())
 	case exportVerb:
-		return p.export(c)
+		return p.askGo(c, p.export)
 	case cgoFilesVerb:
-		return p.useCgoFiles(c)
+		return p.askGo(c, useCgoFiles)
 	case offerVerb:
 		change := forgetAction
 		if c.Args[0] == "main" { // the build ID of its program holds its own
@@ -180,7 +198,7 @@ func (p *performance) process(c command) *exec.Cmd {
 	}
 	// It needs no context: at a timeout, every process of a step gets the signal.
 	process := exec.Command(c.Args[0], c.Args[1:]...)
-	process.Dir, process.Stdout, process.Stderr = c.Dir, os.Stdout, os.Stdout
+	process.Dir, process.Stdout, process.Stderr = c.Dir, p.log, p.log
 	process.Env = append(append(process.Environ(), p.Env...), c.Env...)
 	return process
 }
@@ -207,13 +225,18 @@ func seedCache() error {
 	return nil
 }
 
-func (p *performance) export(c command) error {
+// askGo hands on what a command prints.
+func (p *performance) askGo(c command, take func(printed []byte) error) error {
 	process := p.process(c)
 	process.Stdout = nil
 	printed, err := process.Output()
 	if err != nil {
 		return fmt.Errorf("go: %w", err)
 	}
+	return take(printed)
+}
+
+func (p *performance) export(printed []byte) error {
 	archive := strings.TrimSpace(string(printed))
 	if id, err := readBuildID(archive); err != nil {
 		return err
@@ -224,13 +247,7 @@ func (p *performance) export(c command) error {
 }
 
 // useCgoFiles tells vet of the files that cgo has written.
-func (p *performance) useCgoFiles(c command) error {
-	process := p.process(c)
-	process.Stdout = nil
-	printed, err := process.Output()
-	if err != nil {
-		return fmt.Errorf("go: %w", err)
-	}
+func useCgoFiles(printed []byte) error {
 	var listed struct {
 		Dir             string
 		CompiledGoFiles []string

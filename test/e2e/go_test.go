@@ -13,6 +13,7 @@ import (
 	"github.com/rogpeppe/go-internal/txtar"
 	"golang.org/x/mod/module"
 
+	"github.com/quarrylabs/quarry/internal/gobuild"
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -211,6 +212,34 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 		p.testsFail("vet example.test/app/d", "wrong type string")
 		p.do("rm -r c d text/*_test.go")
 		p.testsFail("no tests", "the project has no test")
+	})
+	part("chosen tests and programs", func(t *testing.T, p *goProject) {
+		p.Write("app/native/native_test.go", "package native\nimport \"testing\"\n"+
+			"func TestC(t *testing.T) { t.Error(\"in C\") }\nfunc TestOther(t *testing.T) {}")
+		p.do("$quarry init b-twin")
+		derive := func(text []byte, err error) string {
+			harness.Check(t, err)
+			return p.Write("app/derived.json", string(text))
+		}
+		text := []byte(p.Read("app/build.json"))
+		p.Build(derive(gobuild.ForTarget(text, "a-twin"))+"^a-twin", "-o", "out")
+		p.do("go build -trimpath -buildvcs=false -o ../reference ./a/twin; cmp ../reference ../out/a-twin")
+
+		const textTests, nativeTests = "example.test/app/text", "example.test/app/native"
+		build := p.Build(derive(gobuild.ForTests(text, gobuild.Choice{Pattern: "Twice$"})), "--reports", "reports")
+		equal(t, "the tests", ranOf(p.Workspace, build, "test "), textTests)
+		report := p.Read("reports/test " + textTests + "/junit.xml")
+		contains(t, "the report", report, `tests="1" failures="0"`)
+		contains(t, "the report", report, `name="ExampleTwice"`)
+		for _, nonce := range []string{"a", "b"} {
+			build = p.Build(derive(gobuild.ForTests(text, gobuild.Choice{Pattern: "app/text$", Runs: 2, Nonce: nonce})))
+			equal(t, "the runs", ranOf(p.Workspace, build, "test "), textTests+" (run 1), "+textTests+" (run 2)")
+		}
+		derived := derive(gobuild.ForTests(text, gobuild.Choice{Pattern: "^TestC$", Attempts: 2}))
+		contains(t, "the failure", p.BuildFails("step_failed", derived, "--reports", "reports").Failure.Message, "in C")
+		contains(t, "the report", p.Read("reports/test "+nativeTests+"/junit.xml"), `tests="1" failures="1"`)
+		derived = derive(gobuild.ForTests(text, gobuild.Choice{Pattern: "absent"}))
+		contains(t, "the failure", p.BuildFails("step_failed", derived).Failure.Message, "no test that matches absent")
 	})
 	t.Run("the page on several languages", func(t *testing.T) { buildMonorepo(t, cluster.Workspace(t)) })
 	part("refusals", func(t *testing.T, p *goProject) {
