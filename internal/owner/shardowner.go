@@ -109,6 +109,7 @@ func (s *ShardOwner) assign(record *wire.Build) {
 		b.changed = func() { s.noteStatus(b) }
 		s.builds[b.handle] = b
 	} else if !b.assigned {
+		b.Recording.SetRested(false)
 		b.Restate()
 	}
 	b.assigned = true

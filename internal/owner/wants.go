@@ -35,6 +35,9 @@ func (b *Build) Update(news News) {
 		b.Recording.Wanted(news.Wants, o.config.Now(), o.recorded > manyRecorded)
 		b.Recording.Inherited(news.Groups, o.config.Now())
 	}
+	if news.Rested {
+		b.Recording.SetRested(true)
+	}
 	wants, groups := o.splitWants(news.Wants), o.splitGroups(news.Groups)
 	upcoming := route.SplitHints(o.config.Routes, news.Upcoming)
 	for number := range o.cells {

@@ -143,9 +143,9 @@ func (h *ownerHost) timings(ctx context.Context, name *wire.OwnedBuild, b *owner
 		runs[inCells.Steps[i].ID] = &inCells.Steps[i].Run
 	}
 	if ended {
-		return &wire.StoredSpans{Spans: b.Recording.ToStore(runs), Whole: name.GetSole() && !b.Recording.Thin()}, nil
+		return &wire.StoredSpans{Spans: b.Recording.ToStore(runs, !name.GetSole()), Whole: name.GetSole() && !b.Recording.Thin()}, nil
 	}
-	return &wire.StoredSpans{Spans: b.Recording.Spans(runs), Whole: name.GetSole()}, nil
+	return &wire.StoredSpans{Spans: b.Recording.Spans(runs, !name.GetSole()), Whole: name.GetSole()}, nil
 }
 
 func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (*wire.KeptTimings, error) {

@@ -108,6 +108,24 @@ func TestABuildThatOnlySharedStepsHasLostNoTimings(t *testing.T) {
 	check()
 }
 
+func TestAWaitInLineUnderAnEarlierOwnerIsNoEvaluation(t *testing.T) {
+	c, w := onOwn(t, "--caches=1", "--builders=1", "--slots=1")
+	gate := harness.NewGate(t)
+	w.Detach(w.WriteRecipe("first.json", only(shell(gate.Then("touch out"), nil))))
+	gate.AwaitArrival()
+	id := w.Detach(w.WriteRecipe("second.json", only(shell("echo 2 >out", nil))))
+	awaitReason(t, w, id, "slot")
+	c.Leader(t).Kill(t)
+	awaitReason(t, w, id, "slot")
+	gate.Open()
+	w.Wait(id)
+
+	answer, path := timelineOf(t, w, id)
+	equal(t, "the path", path, "only:ran")
+	equal(t, "coarse", answer.Coarse, true)
+	equal(t, "the step's evaluation", answer.Path[0].Phases["evaluate"], 0)
+}
+
 func TestTimelineAndLiveLogOutlastAFailover(t *testing.T) {
 	c, w := onOwn(t, "--caches=1", "--builders=1")
 	before := w.Build(w.WriteRecipe("before.json", only(shell("touch out", nil)))).ID

@@ -20,7 +20,7 @@ func TestOnlyALargeRecordingTurnsThinUnderLoad(t *testing.T) {
 		for i := range c.steps {
 			recording.Wanted([]step.Want{{Task: &step.Task{ID: content.Digest{byte(i), byte(i >> 8)}}}}, now, c.loaded)
 		}
-		if kept := len(recording.ToStore(nil)); kept != c.kept {
+		if kept := len(recording.ToStore(nil, false)); kept != c.kept {
 			t.Errorf("%+v: kept %d", c, kept)
 		}
 	}
@@ -44,7 +44,7 @@ func TestAThinRecordingKeepsTheTimingsOfItsLikelyCriticalPath(t *testing.T) {
 		recording.Answered([]*step.Answer{{ID: id(i), Entry: entry, Run: run}}, at(2*steps-i))
 	}
 	spans := map[step.ID]*wire.Span{}
-	for _, span := range recording.ToStore(nil) {
+	for _, span := range recording.ToStore(nil, false) {
 		spans[wire.ToDigest(span.GetId())] = span
 	}
 	for _, i := range []int{0, 2000, generator, steps - 1} {

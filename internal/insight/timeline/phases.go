@@ -40,12 +40,16 @@ func (p *Phases) Total() (total int64) {
 
 // Divide splits the time between from and the span's end, which is now if it has none.
 // Without a builder's report, all the time on the builder counts as Run.
+// If it is not known when the build asked for the step, all the time before its start counts as Queue.
 func Divide(span *wire.Span, from, now int64) (phases Phases) {
 	end := span.GetEnded()
 	if end == 0 {
 		end = now
 	}
 	ends := Phases{Evaluate: span.GetWanted(), Queue: span.GetLeased() - span.GetEarlier(), Retry: span.GetLeased(), Stage: span.GetLeased(), Run: end, Store: end, Record: end}
+	if span.GetCoarse() {
+		ends[Evaluate] = from
+	}
 	if timing := span.GetTiming(); span.GetLeased() == 0 {
 		ends[Queue] = end
 	} else if timing != nil {

@@ -31,6 +31,7 @@ type Recording struct {
 	ran              []step.Ran
 	wants, inherited int
 	thin, succeeded  bool
+	rested           bool // the build has asked for all that it was waiting for when it came to this owner
 }
 
 // Hundreds of builds may wait for the same 40,000 steps. Each takes only two pointers for a step, but its spans
@@ -46,6 +47,7 @@ type wanted struct {
 	at        int64
 	steps     []*step.Label
 	inherited bool
+	opening   bool // an earlier owner, if the build had one, may have had these wants
 }
 
 type answered struct {
@@ -73,7 +75,7 @@ func (r *Recording) Wanted(wants []step.Want, now time.Time, loaded bool) {
 	defer r.mu.Unlock()
 	r.wants += len(wants)
 	r.thin = r.thin || loaded && r.wants > wantsUnderLoad
-	batch := wanted{at: r.Offset(now), steps: make([]*step.Label, len(wants))}
+	batch := wanted{at: r.Offset(now), steps: make([]*step.Label, len(wants)), opening: !r.rested}
 	for i, want := range wants {
 		batch.steps[i] = want.Label()
 	}
@@ -94,7 +96,15 @@ func (r *Recording) Inherited(groups []step.GroupWant, now time.Time) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	batch.opening = !r.rested
 	r.wanted, r.inherited = append(r.wanted, batch), r.inherited+len(batch.steps)
+}
+
+// SetRested says whether the build has asked for all that it waits for. It has not when it has just been assigned.
+func (r *Recording) SetRested(rested bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rested = rested
 }
 
 // Thin says whether ToStore may leave out steps.
@@ -115,14 +125,17 @@ func (r *Recording) Answered(answers []*step.Answer, now time.Time) {
 func NameOf(name string) []byte { return []byte(step.Shorten(name, step.MaxLabelBytes)) }
 
 // Spans returns the steps in the order in which they were wanted. running has those that are on builders.
-func (r *Recording) Spans(running map[step.ID]*step.Run) []*wire.Span { return r.spans(running, nil) }
+// moved says that the build has had another owner, which alone knew since when it had been waiting for some of them.
+func (r *Recording) Spans(running map[step.ID]*step.Run, moved bool) []*wire.Span {
+	return r.spans(running, nil, moved)
+}
 
 // ToStore is Spans for a build that has ended.
-func (r *Recording) ToStore(running map[step.ID]*step.Run) []*wire.Span {
+func (r *Recording) ToStore(running map[step.ID]*step.Run, moved bool) []*wire.Span {
 	r.mu.Lock()
 	wants, answers, thin, inherited := r.wanted, r.answered, r.thin, r.inherited
 	if r.mu.Unlock(); !thin && inherited <= manyInherited {
-		return r.Spans(running)
+		return r.Spans(running, moved)
 	}
 	before, after, kept := 0, 0, map[Key]bool{}
 	for _, batch := range wants {
@@ -143,15 +156,16 @@ func (r *Recording) ToStore(running map[step.ID]*step.Run) []*wire.Span {
 			before, after = before+1, after-1
 		}
 	}
-	return r.spans(running, kept)
+	return r.spans(running, kept, moved)
 }
 
 // spans returns all unless kept is set.
-func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool) (spans []*wire.Span) {
+func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool, moved bool) (spans []*wire.Span) {
 	r.mu.Lock()
 	wants, answers := r.wanted, r.answered
 	r.mu.Unlock()
 	byID := map[step.ID]*wire.Span{}
+	var restated []*wire.Span
 	for _, batch := range wants {
 		for _, w := range batch.steps {
 			if (kept == nil || kept[Key(w.ID[:])]) && byID[w.ID] == nil {
@@ -160,7 +174,9 @@ func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool) (spa
 					span.State = wire.SpanRunning
 					r.place(span, run)
 				}
-				byID[w.ID], spans = span, append(spans, span)
+				if byID[w.ID], spans = span, append(spans, span); moved && batch.opening {
+					restated = append(restated, span)
+				}
 			}
 		}
 	}
@@ -170,6 +186,9 @@ func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool) (spa
 				r.conclude(span, answer, batch.at)
 			}
 		}
+	}
+	for _, span := range restated {
+		span.Coarse = true
 	}
 	return spans
 }
