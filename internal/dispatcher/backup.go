@@ -46,6 +46,9 @@ type watchdog struct {
 	slots *assigner
 }
 
+// ranFor returns how long its process is known to have run. It may have ended since, and its report be on the way.
+func (a *attempt) ranFor() time.Duration { return max(a.builder.Spoke-a.began, 0) }
+
 // crowded returns for how much of a run its builder's processors were full.
 func (a *attempt) crowded() time.Duration { return a.builder.Saturated - a.saturated }
 
@@ -160,7 +163,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 			if a.foundLate < a.began {
 				a.foundLate = wd.now
 			}
-			wd.judge(a, wd.now-a.began, false)
+			wd.judge(a, a.ranFor(), false)
 		}
 	}
 	if everySecond {
@@ -187,14 +190,14 @@ func (a *attempt) mayGetBackup() bool {
 }
 
 func (wd *watchdog) isOverdue(a *attempt) bool {
-	b, took := a.builder, wd.now-a.began-a.excuse()
+	b, took := a.builder, a.ranFor()-a.excuse()
 	like, onlyNamed := wd.likes.Times(a.task.likeKey)
 	switch {
 	case b.IsStarved(): // it may not have had the time to say that the step began, or has ended
 		return wd.now-a.started > max(starvedPatience, 2*like.Longest)
 	case a.began == 0 || like.Runs == 0:
 		return false
-	case a.isCommon(lateness(wd.now-a.began, like)) || wd.awaitsOtherCells(a): // a backup may be as slow
+	case a.isCommon(lateness(a.ranFor(), like)) || wd.awaitsOtherCells(a): // a backup may be as slow
 		return false
 	case b.Straggling():
 		return !onlyNamed && took > 2*like.Usual+lateMargin

@@ -79,6 +79,26 @@ func TestAStragglersStepsGetOneBackupEach(t *testing.T) {
 	f.wantCount("twins that are stopped", f.obey(slow), 3)
 }
 
+func TestMessagesThatAreLongOnTheirWayMakeNoStepOverdue(t *testing.T) {
+	f := practised(t)
+	far, near := f.builders[0], f.builders[1:]
+	f.finish(time.Second, near...)
+	far.state.Uptime = time.Hour.Microseconds()
+	for range 200 { // all that arrives in 20 s was sent within one
+		far.state.Uptime += (tick / 20).Microseconds()
+		f.pass(tick)
+	}
+	f.wantCount("runs", len(f.started), 12)
+	if problem := f.problemOf(far); problem != "" {
+		t.Fatal(problem)
+	}
+	for range 200 {
+		far.state.Uptime += tick.Microseconds()
+		f.pass(tick)
+	}
+	f.wantCount("runs, once its own clock shows them to be overdue", len(f.started), 15)
+}
+
 func TestAStragglerRestsUntilItIsPunctual(t *testing.T) {
 	f := practised(t)
 	slow, sound := f.builders[0], f.builders[1:]

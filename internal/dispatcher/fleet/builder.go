@@ -23,6 +23,9 @@ type Builder[B, P any] struct {
 	LastLeased uint64
 	// Born is when its process began, which may be before the term did.
 	Born time.Duration
+	// Spoke is when it sent the latest message that has arrived. Nothing is known of its steps since then.
+	Spoke  time.Duration
+	uptime time.Duration // by that message
 	// Busy is the part of its processors' time that has lately been used.
 	Busy float64
 	// Saturated is for how long in all they have been full.
@@ -201,6 +204,19 @@ func (b *Builder[B, P]) sizeIn(state *wire.BuilderState) (size Size, memory int6
 	return Size{max(int(state.GetSlots()), 1), stepMemory, b.disk()}, memory
 }
 
+// clockDrift is one part in how many a builder's clock may run slower than the cell's.
+const clockDrift = 1000
+
+// noteUptime dates a message by its builder's own clock, since on crowded processors it can be seconds on its way.
+func (f *Fleet[B, P]) noteUptime(b *Builder[B, P], uptime time.Duration) {
+	if passed := uptime - b.uptime; b.uptime > 0 && passed > 0 {
+		b.Spoke = min(b.Spoke+passed+passed/clockDrift, f.now)
+	} else { // the process's first message
+		b.Spoke = f.now
+	}
+	b.Born, b.uptime = f.now-uptime, uptime
+}
+
 func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	if state.GetExecutions() < b.executions {
 		b.Cool() // it has restarted
@@ -210,7 +226,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Busy = float64(state.GetBusy())
 	f.placer.SetMachine(&b.Builder, state.GetMachine())
-	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
+	f.noteUptime(b, time.Duration(state.GetUptime())*time.Microsecond)
 	image := wire.ToDigest(state.GetImage())
 	size, memory := b.sizeIn(state)
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {

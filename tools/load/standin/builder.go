@@ -173,7 +173,6 @@ func (b *builder) apply(effects leases.Effects) {
 		ctx, interrupt := context.WithCancel(b.ctx)
 		j := &job{name: leases.NameOf(lease.GetName()), interrupt: interrupt, started: time.Now()}
 		b.jobs[j.name] = j
-		b.table.CountExecution(j.name)
 		go b.work(ctx, j, lease)
 	}
 	for _, name := range effects.Stop {
@@ -181,16 +180,19 @@ func (b *builder) apply(effects leases.Effects) {
 	}
 }
 
-// work stores a result during its duration, so that the few real outputs add no wait.
+// work reads and stores during a step's duration, so that the few real files add no wait. If either takes longer, that
+// is staging or storing, as on a real builder, and no part of the run.
 func (b *builder) work(ctx context.Context, j *job, lease *wire.Lease) {
 	var receipts []*wire.Receipt
 	var err error
 	if j.result, err = b.tool(ctx, lease); err == nil {
-		receipts, err = b.fleet.store(ctx, j.result, false)
-	}
-	if err == nil && pause(ctx, j.result.Takes-time.Since(j.started)) {
-		b.whileLeased(j, func() { b.table.Vacate(j.name) })
-		pause(ctx, storeTime)
+		b.whileLeased(j, func() { b.table.CountExecution(j.name) })
+		ends := j.started.Add(j.result.Takes)
+		running := time.AfterFunc(time.Until(ends), func() { b.whileLeased(j, func() { b.table.Vacate(j.name) }) })
+		defer running.Stop()
+		if receipts, err = b.fleet.store(ctx, j.result, false); err == nil {
+			pause(ctx, max(time.Until(ends), 0)+storeTime)
+		}
 	}
 	b.finish(ctx, j, receipts, err)
 }
