@@ -21,7 +21,7 @@ import (
 const (
 	// seatPatience is how long a leader has to name the cell. It is as long as a builder bears its cell's silence.
 	seatPatience = 3 * time.Second
-	// directPatience is how long a host has to answer, before it is called through the leader.
+	// directPatience is how long a host has to answer, before it is also called through the leader.
 	directPatience = time.Second
 )
 
@@ -138,20 +138,44 @@ func (l *Link) beginVisit(
 }
 
 // reachHost returns a connection that lasts until ctx ends: a direct one, or else one through the leader.
+// It goes on waiting for the first while it tries the second, since a host that is only busy is slower still by a relay.
 func (l *Link) reachHost(ctx context.Context, v *visit, leader *grpc.ClientConn) (*grpc.ClientConn, error) {
-	if path := l.pathTo(ctx, v.seat.GetHost()); path != nil && v.watch(ctx, path.ClientConn, false, directPatience) {
-		v.path.Store(path)
-		return path.ClientConn, nil
+	path := l.pathTo(ctx, v.seat.GetHost())
+	var direct, relayed hail
+	if path != nil {
+		direct = v.hail(ctx, path.ClientConn, false, directPatience+seatPatience)
 	}
-	conn, err := rpc.DialThrough(l.credential, v.seat.GetHost(), leader)
-	if err != nil {
-		return nil, err
+	var tunnel *grpc.ClientConn
+	for due := time.After(directPatience); direct.answered != nil || relayed.answered != nil || tunnel == nil; {
+		if tunnel == nil && (direct.answered == nil || due == nil) {
+			var err error
+			if tunnel, err = rpc.DialThrough(l.credential, v.seat.GetHost(), leader); err != nil {
+				return nil, err
+			}
+			context.AfterFunc(ctx, func() { _ = tunnel.Close() })
+			relayed = v.hail(ctx, tunnel, true, seatPatience)
+		}
+		select {
+		case <-due:
+			due = nil
+		case answered := <-direct.answered:
+			if direct.answered = nil; answered {
+				if tunnel != nil {
+					go tunnel.Close() // gRPC waits seconds to take leave of a paused node
+				}
+				v.path.Store(path)
+				return path.ClientConn, nil
+			}
+		case answered := <-relayed.answered:
+			if relayed.answered = nil; answered {
+				if direct.end != nil {
+					direct.end()
+				}
+				return tunnel, nil
+			}
+		}
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if !v.watch(ctx, conn, true, seatPatience) {
-		return nil, errNoHost
-	}
-	return conn, nil
+	return nil, errNoHost
 }
 
 // pathTo returns nil for a scheduler that it has yet to hear of. One without a vote is dialled until ctx ends.
@@ -175,25 +199,31 @@ func (l *Link) pathTo(ctx context.Context, name string) *rpc.Path {
 	return path
 }
 
-// watch reports whether the host answers in time. The call then stays open until ctx ends, as one does at every voter,
-// so that the host can tell a builder that has hung up from one that has died.
-func (v *visit) watch(ctx context.Context, conn *grpc.ClientConn, relayed bool, patience time.Duration) bool {
+// A hail is a call to the host by one way.
+type hail struct {
+	answered chan bool // gets whether the host has, in time
+	end      context.CancelFunc
+}
+
+// hail makes a call that, once answered, stays open until ctx ends, as one does at every voter. So the host can tell a
+// builder that has hung up from one that has died.
+func (v *visit) hail(ctx context.Context, conn *grpc.ClientConn, relayed bool, patience time.Duration) hail {
 	ctx, end := context.WithCancel(ctx)
-	timer := time.AfterFunc(patience, end)
-	stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Relayed: relayed})
-	hear := func() bool {
-		standing, err := stream.Recv()
-		v.narrow.Store(standing.GetNarrow())
-		return err == nil
-	}
-	if answered := err == nil && hear(); !timer.Stop() || !answered {
-		end()
-		return false
-	}
+	h, timer := hail{make(chan bool, 1), end}, time.AfterFunc(patience, end)
 	go func() {
 		defer end()
-		for hear() {
+		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Relayed: relayed})
+		hear := func() bool {
+			standing, err := stream.Recv()
+			if err == nil {
+				v.narrow.Store(standing.GetNarrow())
+			}
+			return err == nil
+		}
+		answered := err == nil && hear()
+		answered = timer.Stop() && answered
+		for h.answered <- answered; answered && hear(); {
 		}
 	}()
-	return true
+	return h
 }
