@@ -36,9 +36,21 @@ A flooding user first got three quarters of the window, as of other limits. But 
 
 Two rules probably took a slow follower for a broken one, and I changed both at once. A cell's slow reply counted as a cut, and now only its silence does. And a follower that sent no report for 0.7 s lost its builds. It now has 2.5 s, while its process still speaks to the ledger. Each run carried as many steps a second as the same cluster had at half of the rate, or more.
 
-A second run of the last row repeated 7 of 137 evaluations, with a p99 of 31 s. The first had missed its gate by 9 executions in 249,523. I did not find out whether those were backups of steps that the starved driver kept waiting.
+A second run of the last row repeated 7 of 137 evaluations, with a p99 of 31 s. The first had missed its gate by 9 executions in 249,523: see [below](#steps-that-ran-twice).
 
 One run on a machine of 32 cores, whose host took back about a quarter of their time, had the window alone. It collapsed in the same way, with 55 of 95 evaluations repeated and 47 builds unfinished after a minute.
+
+## Steps that ran twice
+
+Those 9 executions did not come back on four cores. On two, five runs of five missed the gate, by 27, 48, 2, 1 and 5 executions. A stand-in that printed both leases of each such step, and when the first had ended, showed three causes. I had suspected a cell that was replaced for its lag. One was, and no step ran twice for it.
+
+| cause | evidence | cure |
+| --- | --- | --- |
+| A cell took the time for which a report was on its way for a part of the run. It rested sound builders, and gave their steps backups. | One step had ended 0.9 s before its backup was decided. In one run, 27 builders seemed slow within two seconds. | A run is only as long as its builder's own clock has shown, by the uptime in each message. |
+| A builder whose stream had broken could not come back. It gave its cell's host 1 s to answer, and then tried only the leader as a relay, which took more than its 3 s. | Builders went round like that for 24 s. Their steps went to others after 20. In one run most builders ended up on relays, so that the leader gave way. | The direct call stays open while the relay is tried. |
+| A stand-in said that its step had begun before it had read the inputs. A real builder says so after staging. | A step of 57 ms spent 1 s reading from the cache. | It reads first, and its slot is free while it stores. |
+
+Counting only up to the arrival of a builder's last message would have been simpler. But a message that arrives now may itself be seconds old.
 
 ## Clients that wait for a processor
 
