@@ -142,10 +142,11 @@ func (h *ownerHost) timings(ctx context.Context, name *wire.OwnedBuild, b *owner
 	for i := range inCells.Steps {
 		runs[inCells.Steps[i].ID] = &inCells.Steps[i].Run
 	}
+	sole := name.GetSole()
 	if ended {
-		return &wire.StoredSpans{Spans: b.Recording.ToStore(runs, !name.GetSole()), Whole: name.GetSole() && !b.Recording.Thin()}, nil
+		return &wire.StoredSpans{Spans: b.Recording.ToStore(runs, !sole), Whole: sole && !b.Recording.Thin()}, nil
 	}
-	return &wire.StoredSpans{Spans: b.Recording.Spans(runs, !name.GetSole()), Whole: name.GetSole()}, nil
+	return &wire.StoredSpans{Spans: b.Recording.Spans(runs, !sole), Whole: sole}, nil
 }
 
 func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (*wire.KeptTimings, error) {

@@ -12,7 +12,8 @@ import (
 // The command and the dashboard both take their words from this file, so that they agree.
 
 // LostWarning goes with a timeline for which Lost is true.
-const LostWarning = "Some timings were lost, as in a change of leader. For the steps marked ~, QUEUE may include evaluating and staging, and RUN storing."
+const LostWarning = "Some timings were lost, as in a change of leader. " +
+	"For the steps marked ~, QUEUE may include evaluating and staging, and RUN storing."
 
 // Lost says whether some steps lack a part of their timings.
 func Lost(build *wire.BuildTimeline) bool {

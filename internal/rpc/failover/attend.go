@@ -138,7 +138,7 @@ func (l *Link) beginVisit(
 }
 
 // reachHost returns a connection that lasts until ctx ends: a direct one, or else one through the leader.
-// It goes on waiting for the first while it tries the second, since a host that is only busy is slower still by a relay.
+// It still waits for the first while it tries the second, since a host that is only busy is slower still by a relay.
 func (l *Link) reachHost(ctx context.Context, v *visit, leader *grpc.ClientConn) (*grpc.ClientConn, error) {
 	path := l.pathTo(ctx, v.seat.GetHost())
 	var direct, relayed hail

@@ -41,7 +41,8 @@ func TestABuilderReachesAHostThatIsSlowToAnswer(t *testing.T) {
 	t.Parallel()
 	members := rpctest.NewCluster(t, 2, 1)
 	policy := rpc.Policy{
-		wire.Scheduler_ServiceDesc.ServiceName: {trust.RoleBuilder}, wire.Dispatch_ServiceDesc.ServiceName: {trust.RoleBuilder},
+		wire.Scheduler_ServiceDesc.ServiceName: {trust.RoleBuilder},
+		wire.Dispatch_ServiceDesc.ServiceName:  {trust.RoleBuilder},
 	}
 	host := members.Schedulers[1].Name
 	for i, s := range []seatingScheduler{{host: host, leads: true}, {delay: 1200 * time.Millisecond}} {
