@@ -44,7 +44,7 @@ func cancelAllParts(ctx context.Context, farm *client.Client, id string) (*clien
 	if err != nil || isCancelled(result) { // its command then ends the others
 		return result, err
 	}
-	parts, err := partsOf(ctx, farm, id)
+	parts, err := farm.PartsOf(ctx, id)
 	for _, part := range parts {
 		if other, err := farm.Cancel(ctx, part); err != nil {
 			return nil, err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func newStepsCommand() *cobra.Command {
@@ -21,7 +20,7 @@ func newStepsCommand() *cobra.Command {
   quarry steps "$id" --json | jq -r 'select(.how == "ran").name'`,
 		Args: buildID,
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			steps, err := stepsOfAllParts(ctx, farm, args[0])
+			steps, err := farm.StepsOfCommand(ctx, args[0])
 			if err != nil {
 				return err
 			}
@@ -68,39 +67,4 @@ func newStepsCommand() *cobra.Command {
 	}
 	c.addFlag(command)
 	return command
-}
-
-// partsOf returns the builds of the command that submitted one, if that may submit several.
-func partsOf(ctx context.Context, farm *client.Client, id string) ([]string, error) {
-	page, err := farm.Builds(ctx, &wire.BuildsRequest{Id: id})
-	if err != nil || len(page.GetBuilds()) == 0 {
-		return nil, err
-	}
-	return page.GetBuilds()[0].GetParts(), nil
-}
-
-// stepsOfAllParts lists a step that several builds of one command had as the last one did, or the one that ran it.
-func stepsOfAllParts(ctx context.Context, farm *client.Client, id string) (steps []client.Step, _ error) {
-	parts, err := partsOf(ctx, farm, id)
-	if err != nil {
-		return nil, err
-	} else if len(parts) < 2 {
-		return farm.Steps(ctx, id)
-	}
-	places := map[string]int{}
-	for _, part := range parts {
-		more, err := farm.Steps(ctx, part)
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range more {
-			name := step.FullName(s.Route, s.Name)
-			if at, met := places[name]; !met {
-				places[name], steps = len(steps), append(steps, s)
-			} else if s.ID != steps[at].ID || steps[at].Entry == nil {
-				steps[at] = s
-			}
-		}
-	}
-	return steps, nil
 }

@@ -55,6 +55,7 @@ type store interface {
 	content.Store
 	Glance(context.Context, []content.Digest) (unseen []content.Digest, _ error)
 	ConfirmMissing(context.Context, []content.Ref) error
+	StoredByUser(context.Context) (map[string]int64, error)
 	Close()
 }
 

@@ -79,8 +79,10 @@ func (s *fakeStore) Glance(ctx context.Context, digests []content.Digest) (unsee
 
 func (s *fakeStore) ConfirmMissing(context.Context, []content.Ref) error { return s.unread }
 
-func (s *fakeStore) Suggest(context.Context, *content.Upload) { s.suggestions.Add(1) }
-func (s *fakeStore) Close()                                   {}
+func (s *fakeStore) Suggest(context.Context, *content.Upload)               { s.suggestions.Add(1) }
+func (s *fakeStore) StoredByUser(context.Context) (map[string]int64, error) { return nil, nil }
+
+func (s *fakeStore) Close() {}
 
 // A fixture is a Client of fake schedulers, the first of which leads, and a recipe with one source.
 type fixture struct {

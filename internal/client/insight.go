@@ -66,11 +66,6 @@ func (c *Client) Search(ctx context.Context, build, text string, skip int64) (*w
 	return question(ctx, c, wire.InsightClient.Search, &wire.SearchRequest{Build: build, Text: []byte(text), Skip: skip})
 }
 
-// Usage returns what the farm has done in the last minutes, as far as the leader has seen.
-func (c *Client) Usage(ctx context.Context, minutes int64) (*wire.FarmUsage, error) {
-	return question(ctx, c, wire.InsightClient.Usage, &wire.UsageRequest{Minutes: minutes})
-}
-
 // Compare returns a step and the one most like it in the build against, or else in recent earlier builds.
 func (c *Client) Compare(ctx context.Context, build, step, against string) (*wire.Comparison, error) {
 	request := &wire.CompareRequest{Step: &wire.StepRequest{Build: build, Step: []byte(step)}, Against: against}

@@ -42,10 +42,18 @@ type Step struct {
 func (s *Step) Flaky() bool { return s.FailedRuns > 0 && s.How != wire.SpanFailed }
 
 // Steps lists the steps of a finished build. The whole list comes from one leader.
-func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error) {
+func (c *Client) Steps(ctx context.Context, id string) ([]Step, error) {
+	steps, _, err := c.listSteps(ctx, &wire.BuildName{Id: id})
+	return steps, err
+}
+
+func (c *Client) listSteps(
+	ctx context.Context, build *wire.BuildName,
+) (steps []Step, named []*wire.NamedStep, err error) {
 	err = c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
-		steps = nil
-		return drain(ctx, scheduler.Steps, &wire.BuildName{Id: id}, func(batch *wire.StepsBatch) error {
+		steps, named = nil, nil
+		return drain(ctx, scheduler.Steps, build, func(batch *wire.StepsBatch) error {
+			named = append(named, batch.GetNamed()...)
 			for _, line := range batch.GetSteps() {
 				steps = append(steps, Step{
 					Name: string(line.GetName()), Route: string(line.GetRoute()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
@@ -57,7 +65,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 			return nil
 		})
 	})
-	return steps, err
+	return steps, named, err
 }
 
 // sealersOf returns those sealers of a finished build that have an entry. Steps leaves them out.

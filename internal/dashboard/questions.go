@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -76,7 +77,9 @@ func newQuestions(farm *client.Client) questions {
 		why: share(workPatience, long, func(ctx context.Context, s stepStage) (*rerunView, error) {
 			return loadRerun(ctx, farm, s.stepName)
 		}),
-		usage: share(lookPatience, byCost, farm.Usage),
+		usage: share(lookPatience, byCost, func(ctx context.Context, minutes int64) (*wire.FarmUsage, error) {
+			return farm.Usage(ctx, time.Duration(min(max(minutes, 1), int64(cluster.MaxRetention/time.Minute)))*time.Minute, 0)
+		}),
 		step: share(workPatience, long, func(ctx context.Context, s stepStage) (*wire.ResolvedStep, error) {
 			return farm.Resolve(ctx, s.build, s.step)
 		}),

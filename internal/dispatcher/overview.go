@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
@@ -61,6 +62,7 @@ func (in *inspector) longestWait(b *build) time.Duration {
 // Queues describes each user's unfinished builds. It leaves the status unset.
 func (in *inspector) Queues() *wire.ClusterSnapshot {
 	users, storing := map[string]*wire.UserQueue{}, map[*task]bool{}
+	held := map[string]int64{}
 	for id, b := range in.builds {
 		queue := users[b.user]
 		if queue == nil {
@@ -77,14 +79,17 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 		queue.Waiting += int64(b.inLine.waiting)
 		queue.LongestWait = max(queue.GetLongestWait(), in.longestWait(b).Microseconds())
 		for _, share := range b.shares {
-			queue.Slots += int64(share.Busy())
+			if busy := int64(share.Busy()); busy > 0 {
+				queue.Slots, held[id] = queue.GetSlots()+busy, held[id]+busy
+			}
 		}
 	}
 	for _, p := range in.peers {
-		for _, c := range p.claimants {
+		for name, c := range p.claimants {
+			_, id, _ := strings.Cut(name, " ") // after its priority
 			for _, share := range c.shares {
-				if queue := users[c.user]; queue != nil {
-					queue.Slots += int64(share.Busy())
+				if queue, busy := users[c.user], int64(share.Busy()); queue != nil && busy > 0 {
+					queue.Slots, held[id] = queue.GetSlots()+busy, held[id]+busy
 				}
 			}
 		}
@@ -92,8 +97,8 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 	return &wire.ClusterSnapshot{
 		Running: int64(in.running - len(storing)), Waiting: int64(in.waiting), Platforms: message.SumLoads(in.Loads()),
 		Backups: in.totals.backups, Stops: in.totals.stops, Guessed: in.totals.guessed,
-		Invocations: in.invocationLoads(),
-		Queues:      slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
+		Invocations: in.invocationLoads(), BuildSlots: held,
+		Queues: slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
 }
 

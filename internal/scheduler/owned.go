@@ -159,7 +159,7 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 			return err
 		}
 		timings, err := h.timings(ctx, name, b)
-		kept.Notable, kept.OtherRuns = usage.Condense(record, timings.GetSpans())
+		kept.Runs = usage.Condense(record, timings.GetSpans(), h.isRecorded)
 		kept.Chain = timeline.Chain(timings.GetSpans())
 		data, unencoded := timeline.Encode(timings)
 		// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.

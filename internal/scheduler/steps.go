@@ -52,8 +52,33 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 				return err
 			}
 		}
-		return nil
+		if !name.GetWithNames() {
+			return nil
+		}
+		named, err := t.namesOf(ctx, record)
+		for batch := range inBatches(slices.Values(named)) {
+			if err := stream.Send(&wire.StepsBatch{Named: batch}); err != nil {
+				return err
+			}
+		}
+		return err
 	})
+}
+
+// namesOf returns the name, route and id of each resolved step. A list has only one name for each identity.
+func (t *term) namesOf(ctx context.Context, record *wire.Build) (named []*wire.NamedStep, err error) {
+	if stored, err := t.storedListing(ctx, record); stored != nil || err != nil {
+		return stored.GetNamed(), err
+	}
+	err = t.query(ctx, record, func(view *query.View) error {
+		lines, err := view.Steps(ctx)
+		named = make([]*wire.NamedStep, len(lines))
+		for i, line := range lines {
+			named[i] = &wire.NamedStep{Name: []byte(line.Name), Route: []byte(line.Route()), Id: line.ID[:]}
+		}
+		return err
+	})
+	return named, err
 }
 
 func (t *term) stepsOf(ctx context.Context, record *wire.Build) (iter.Seq[*wire.StepLine], error) {

@@ -26,7 +26,7 @@ type term struct {
 	losses    losses
 	stuckPins stuckPins
 	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
-	usage     usage.Log
+	usage     usageKeeper
 	events    *mailbox[func()]
 
 	leader   *leader.Leader
@@ -50,11 +50,12 @@ func startTerm(s *scheduler, number uint64) *term {
 		AtWork: s.box.Note, BatchRetention: batchRetention, Cells: s.config.Cells, Hosts: s.cellHosts,
 		IsSilent: s.ledger.IsSilent,
 	}, t)
+	t.usage.Log, t.usage.restored = usage.NewLog(t.moment()), make(chan struct{})
+	t.post(t.resumeUsage)
 	t.post(t.leader.Resume)
 	t.leader.Appoint(t.startCell)
 	go runLoop(t.ctx, "leader", t.events, t.leader.Tick, t.flush)
 	go t.raiseProtocol()
-	go t.sampleUsage()
 	go t.deleteForgotten()
 	go t.renewPins()
 	go t.sparePins()

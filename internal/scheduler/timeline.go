@@ -70,7 +70,7 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *lead
 		kept, err = at.keepTimings(ctx, name)
 		return err
 	})
-	t.usage.Ended(time.Now(), record, kept.GetNotable(), kept.GetOtherRuns()...)
+	go t.countBuild(record, kept.GetRuns())
 	if err == nil && whole {
 		t.tallies.waited(record.GetResult(), took-wire.Micros(kept.GetChain()))
 	}
@@ -200,7 +200,7 @@ func complete(timings *wire.StoredSpans, lines []query.Line, clock *timeline.Rec
 			end := clock.Offset(time.UnixMicro(record.GetFinished()))
 			byKey[key] = &wire.Span{
 				Name: timeline.NameOf(line.Name), Route: []byte(line.Route()), Id: slices.Clone(line.ID[:]),
-				State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true,
+				State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true, Failures: uint32(line.Failure.FailedRunsInAll()),
 			}
 			spans = append(spans, byKey[key])
 		}

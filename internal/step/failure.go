@@ -35,6 +35,21 @@ const (
 // MaxObservedBytes bounds Failure.Observed.
 const MaxObservedBytes = 1 << 20
 
+// IsOfARun reports whether a step that fails so has run, and is itself to blame.
+func (n FailureName) IsOfARun() bool {
+	return n == StepFailed || n == MissingOutput || n == Timeout || n == FetchFailed || n == LimitExceeded
+}
+
+// FailedRunsInAll returns how many runs of the step have failed, with the last.
+func (f *Failure) FailedRunsInAll() int {
+	if f == nil {
+		return 0
+	} else if f.Name.IsOfARun() && f.Builder != "" {
+		return f.FailedRuns + 1
+	}
+	return f.FailedRuns
+}
+
 // A Failure says why a step or a build failed.
 type Failure struct {
 	Name    FailureName

@@ -56,6 +56,7 @@ type Fact struct {
 	//	*Fact_FailuresTold
 	//	*Fact_RecordsMoved
 	//	*Fact_FetchAllowed
+	//	*Fact_UsageNoted
 	//	*Fact_FarmDivided
 	//	*Fact_BuilderMoved
 	//	*Fact_CellPosted
@@ -349,6 +350,15 @@ func (x *Fact) GetFetchAllowed() *FetchAllowed {
 	return nil
 }
 
+func (x *Fact) GetUsageNoted() *UsageNoted {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_UsageNoted); ok {
+			return x.UsageNoted
+		}
+	}
+	return nil
+}
+
 func (x *Fact) GetFarmDivided() *FarmDivided {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_FarmDivided); ok {
@@ -489,6 +499,10 @@ type Fact_FetchAllowed struct {
 	FetchAllowed *FetchAllowed `protobuf:"bytes,260,opt,name=fetch_allowed,json=fetchAllowed,proto3,oneof"`
 }
 
+type Fact_UsageNoted struct {
+	UsageNoted *UsageNoted `protobuf:"bytes,270,opt,name=usage_noted,json=usageNoted,proto3,oneof"`
+}
+
 type Fact_FarmDivided struct {
 	FarmDivided *FarmDivided `protobuf:"bytes,230,opt,name=farm_divided,json=farmDivided,proto3,oneof"`
 }
@@ -552,6 +566,8 @@ func (*Fact_FailuresTold) isFact_Kind() {}
 func (*Fact_RecordsMoved) isFact_Kind() {}
 
 func (*Fact_FetchAllowed) isFact_Kind() {}
+
+func (*Fact_UsageNoted) isFact_Kind() {}
 
 func (*Fact_FarmDivided) isFact_Kind() {}
 
@@ -1962,7 +1978,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xc8\x0e\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\x1a\vusage.proto\"\x89\x0f\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -1998,7 +2014,10 @@ const file_fact_proto_rawDesc = "" +
 	"\rrecords_moved\x18\xd2\x01 \x01(\v2\x17.quarry.v1.RecordsMovedB\x04\x80\xb5\x18\n" +
 	"H\x00R\frecordsMoved\x12E\n" +
 	"\rfetch_allowed\x18\x84\x02 \x01(\v2\x17.quarry.v1.FetchAllowedB\x04\x80\xb5\x18\n" +
-	"H\x00R\ffetchAllowed\x12B\n" +
+	"H\x00R\ffetchAllowed\x12?\n" +
+	"\vusage_noted\x18\x8e\x02 \x01(\v2\x15.quarry.v1.UsageNotedB\x04\x80\xb5\x18\n" +
+	"H\x00R\n" +
+	"usageNoted\x12B\n" +
 	"\ffarm_divided\x18\xe6\x01 \x01(\v2\x16.quarry.v1.FarmDividedB\x04\x80\xb5\x18\n" +
 	"H\x00R\vfarmDivided\x12D\n" +
 	"\rbuilder_moved\x18\xe7\x01 \x01(\v2\x16.quarry.v1.BuilderMoveB\x04\x80\xb5\x18\n" +
@@ -2171,12 +2190,13 @@ var file_fact_proto_goTypes = []any{
 	(*TokenUsed)(nil),       // 27: quarry.v1.TokenUsed
 	(*MemberList)(nil),      // 28: quarry.v1.MemberList
 	(*Pin)(nil),             // 29: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 30: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 31: quarry.v1.Failure
-	(*BuildResult)(nil),     // 32: quarry.v1.BuildResult
-	(*Ref)(nil),             // 33: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 34: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 35: quarry.v1.Origin
+	(*UsageNoted)(nil),      // 30: quarry.v1.UsageNoted
+	(*BuildRequest)(nil),    // 31: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 32: quarry.v1.Failure
+	(*BuildResult)(nil),     // 33: quarry.v1.BuildResult
+	(*Ref)(nil),             // 34: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 35: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 36: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
@@ -2204,30 +2224,31 @@ var file_fact_proto_depIdxs = []int32{
 	4,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
 	19, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
 	1,  // 24: quarry.v1.Fact.fetch_allowed:type_name -> quarry.v1.FetchAllowed
-	13, // 25: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
-	14, // 26: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
-	15, // 27: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
-	30, // 28: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	21, // 29: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	22, // 30: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	31, // 31: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	32, // 32: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	33, // 33: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	33, // 34: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	34, // 35: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	21, // 36: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	35, // 37: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	18, // 38: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	16, // 39: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
-	14, // 40: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
-	17, // 41: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	20, // 42: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	33, // 43: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	30, // 25: quarry.v1.Fact.usage_noted:type_name -> quarry.v1.UsageNoted
+	13, // 26: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
+	14, // 27: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
+	15, // 28: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
+	31, // 29: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	21, // 30: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	22, // 31: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	32, // 32: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	33, // 33: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	34, // 34: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	34, // 35: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	35, // 36: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	21, // 37: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	36, // 38: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	18, // 39: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	16, // 40: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	14, // 41: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	17, // 42: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	20, // 43: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	34, // 44: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -2242,6 +2263,7 @@ func file_fact_proto_init() {
 	file_remedies_proto_init()
 	file_retention_proto_init()
 	file_since_proto_init()
+	file_usage_proto_init()
 	file_fact_proto_msgTypes[0].OneofWrappers = []any{
 		(*Fact_BuildAccepted)(nil),
 		(*Fact_BuildFinished)(nil),
@@ -2269,6 +2291,7 @@ func file_fact_proto_init() {
 		(*Fact_FailuresTold)(nil),
 		(*Fact_RecordsMoved)(nil),
 		(*Fact_FetchAllowed)(nil),
+		(*Fact_UsageNoted)(nil),
 		(*Fact_FarmDivided)(nil),
 		(*Fact_BuilderMoved)(nil),
 		(*Fact_CellPosted)(nil),

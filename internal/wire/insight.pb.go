@@ -758,9 +758,11 @@ type Span struct {
 	Attempts int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	// The leader's timings were lost, so wanted and leased are its entry's start, and ended is its recording.
 	Coarse        bool   `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
-	Flaky         bool   `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`     // it passed only at a later attempt
-	Earlier       int64  `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"` // how long its attempts before the last were on builders
-	Route         []byte `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"`      // to its recipe: see step.Task
+	Flaky         bool   `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`                        // it passed only at a later attempt
+	Earlier       int64  `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"`                    // how long its attempts before the last were on builders
+	Route         []byte `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"`                         // to its recipe: see step.Task
+	Failures      uint32 `protobuf:"varint,14,opt,name=failures,proto3" json:"failures,omitempty"`                  // how many of its runs failed by their own fault, the last one included
+	WantedAs      uint64 `protobuf:"fixed64,15,opt,name=wanted_as,json=wantedAs,proto3" json:"wanted_as,omitempty"` // the start of the id by which the build waited for it, if that is not its entry's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,20 @@ func (x *Span) GetRoute() []byte {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Span) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Span) GetWantedAs() uint64 {
+	if x != nil {
+		return x.WantedAs
+	}
+	return 0
 }
 
 // The blob that Build.timeline names, after a header that gives the version.
@@ -1624,7 +1640,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12#\n" +
 	"\rcritical_path\x18\x03 \x03(\x05R\fcriticalPath\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x16\n" +
-	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xc5\x02\n" +
+	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xfe\x02\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1639,7 +1655,9 @@ const file_insight_proto_rawDesc = "" +
 	" \x01(\bR\x06coarse\x12\x14\n" +
 	"\x05flaky\x18\v \x01(\bR\x05flaky\x12\x18\n" +
 	"\aearlier\x18\f \x01(\x03R\aearlier\x12\x14\n" +
-	"\x05route\x18\r \x01(\fR\x05route\"J\n" +
+	"\x05route\x18\r \x01(\fR\x05route\x12\x1a\n" +
+	"\bfailures\x18\x0e \x01(\rR\bfailures\x12\x1b\n" +
+	"\twanted_as\x18\x0f \x01(\x06R\bwantedAs\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"d\n" +

@@ -20,6 +20,11 @@ const PartOf = "quarry.part-of="
 // EndOf takes the place of PartOf on an empty build, by which that command tells how it has ended.
 const EndOf = "quarry.end-of="
 
+// IsOwnLabel reports whether Quarry has given a label, and not the user.
+func IsOwnLabel(label string) bool {
+	return strings.HasPrefix(label, PartOf) || strings.HasPrefix(label, EndOf)
+}
+
 // EndLabel returns the label of that build. failure is nil for success.
 func EndLabel(first string, failure *step.Failure) string {
 	if failure == nil {

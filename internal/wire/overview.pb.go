@@ -66,9 +66,10 @@ type ClusterSnapshot struct {
 	Platforms []*PlatformLoad        `protobuf:"bytes,5,rep,name=platforms,proto3" json:"platforms,omitempty"` // by name
 	// Under this leader:
 	Backups       int64             `protobuf:"varint,6,opt,name=backups,proto3" json:"backups,omitempty"`
-	Stops         int64             `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"`             // of batch steps, to make room
-	Guessed       int64             `protobuf:"varint,8,opt,name=guessed,proto3" json:"guessed,omitempty"`         // runs for a generator with speculate
-	Invocations   []*InvocationLoad `protobuf:"bytes,20,rep,name=invocations,proto3" json:"invocations,omitempty"` // newest first
+	Stops         int64             `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"`                                                                                                        // of batch steps, to make room
+	Guessed       int64             `protobuf:"varint,8,opt,name=guessed,proto3" json:"guessed,omitempty"`                                                                                                    // runs for a generator with speculate
+	Invocations   []*InvocationLoad `protobuf:"bytes,20,rep,name=invocations,proto3" json:"invocations,omitempty"`                                                                                            // newest first
+	BuildSlots    map[string]int64  `protobuf:"bytes,21,rep,name=build_slots,json=buildSlots,proto3" json:"build_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // as in UserQueue, by the id of each build that holds any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +163,13 @@ func (x *ClusterSnapshot) GetGuessed() int64 {
 func (x *ClusterSnapshot) GetInvocations() []*InvocationLoad {
 	if x != nil {
 		return x.Invocations
+	}
+	return nil
+}
+
+func (x *ClusterSnapshot) GetBuildSlots() map[string]int64 {
+	if x != nil {
+		return x.BuildSlots
 	}
 	return nil
 }
@@ -417,7 +425,7 @@ var File_overview_proto protoreflect.FileDescriptor
 const file_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoverview.proto\x12\tquarry.v1\x1a\x0fscheduler.proto\"\x11\n" +
-	"\x0fSnapshotRequest\"\xe3\x02\n" +
+	"\x0fSnapshotRequest\"\xef\x03\n" +
 	"\x0fClusterSnapshot\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quarry.v1.ClusterStatusR\x06status\x12,\n" +
 	"\x06queues\x18\x02 \x03(\v2\x14.quarry.v1.UserQueueR\x06queues\x12\x18\n" +
@@ -427,7 +435,12 @@ const file_overview_proto_rawDesc = "" +
 	"\abackups\x18\x06 \x01(\x03R\abackups\x12\x14\n" +
 	"\x05stops\x18\a \x01(\x03R\x05stops\x12\x18\n" +
 	"\aguessed\x18\b \x01(\x03R\aguessed\x12;\n" +
-	"\vinvocations\x18\x14 \x03(\v2\x19.quarry.v1.InvocationLoadR\vinvocations\"~\n" +
+	"\vinvocations\x18\x14 \x03(\v2\x19.quarry.v1.InvocationLoadR\vinvocations\x12K\n" +
+	"\vbuild_slots\x18\x15 \x03(\v2*.quarry.v1.ClusterSnapshot.BuildSlotsEntryR\n" +
+	"buildSlots\x1a=\n" +
+	"\x0fBuildSlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"~\n" +
 	"\x0eInvocationLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\fR\x04user\x12\x18\n" +
@@ -463,27 +476,29 @@ func file_overview_proto_rawDescGZIP() []byte {
 	return file_overview_proto_rawDescData
 }
 
-var file_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_overview_proto_goTypes = []any{
 	(*SnapshotRequest)(nil), // 0: quarry.v1.SnapshotRequest
 	(*ClusterSnapshot)(nil), // 1: quarry.v1.ClusterSnapshot
 	(*InvocationLoad)(nil),  // 2: quarry.v1.InvocationLoad
 	(*PlatformLoad)(nil),    // 3: quarry.v1.PlatformLoad
 	(*UserQueue)(nil),       // 4: quarry.v1.UserQueue
-	(*ClusterStatus)(nil),   // 5: quarry.v1.ClusterStatus
+	nil,                     // 5: quarry.v1.ClusterSnapshot.BuildSlotsEntry
+	(*ClusterStatus)(nil),   // 6: quarry.v1.ClusterStatus
 }
 var file_overview_proto_depIdxs = []int32{
-	5, // 0: quarry.v1.ClusterSnapshot.status:type_name -> quarry.v1.ClusterStatus
+	6, // 0: quarry.v1.ClusterSnapshot.status:type_name -> quarry.v1.ClusterStatus
 	4, // 1: quarry.v1.ClusterSnapshot.queues:type_name -> quarry.v1.UserQueue
 	3, // 2: quarry.v1.ClusterSnapshot.platforms:type_name -> quarry.v1.PlatformLoad
 	2, // 3: quarry.v1.ClusterSnapshot.invocations:type_name -> quarry.v1.InvocationLoad
-	0, // 4: quarry.v1.Overview.Snapshot:input_type -> quarry.v1.SnapshotRequest
-	1, // 5: quarry.v1.Overview.Snapshot:output_type -> quarry.v1.ClusterSnapshot
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: quarry.v1.ClusterSnapshot.build_slots:type_name -> quarry.v1.ClusterSnapshot.BuildSlotsEntry
+	0, // 5: quarry.v1.Overview.Snapshot:input_type -> quarry.v1.SnapshotRequest
+	1, // 6: quarry.v1.Overview.Snapshot:output_type -> quarry.v1.ClusterSnapshot
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_overview_proto_init() }
@@ -498,7 +513,7 @@ func file_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_overview_proto_rawDesc), len(file_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

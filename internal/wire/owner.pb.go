@@ -203,13 +203,11 @@ func (x *FollowedEvents) GetComplete() bool {
 }
 
 type KeptTimings struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Timeline *Ref                   `protobuf:"bytes,1,opt,name=timeline,proto3" json:"timeline,omitempty"` // absent if they were not worth storing, or could not be stored
-	Trouble  string                 `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`   // why they could not
-	// For the farm's usage: the steps that failed, were flaky or were the slowest, and a number for each other run.
-	Notable       []*Span  `protobuf:"bytes,3,rep,name=notable,proto3" json:"notable,omitempty"`
-	OtherRuns     []uint64 `protobuf:"fixed64,4,rep,packed,name=other_runs,json=otherRuns,proto3" json:"other_runs,omitempty"`
-	Chain         int64    `protobuf:"varint,5,opt,name=chain,proto3" json:"chain,omitempty"` // microseconds: see timeline.Chain
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timeline      *Ref                   `protobuf:"bytes,1,opt,name=timeline,proto3" json:"timeline,omitempty"` // absent if they were not worth storing, or could not be stored
+	Trouble       string                 `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`   // why they could not
+	Runs          *BuildRuns             `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`         // for the farm's usage
+	Chain         int64                  `protobuf:"varint,5,opt,name=chain,proto3" json:"chain,omitempty"`      // microseconds: see timeline.Chain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,16 +256,9 @@ func (x *KeptTimings) GetTrouble() string {
 	return ""
 }
 
-func (x *KeptTimings) GetNotable() []*Span {
+func (x *KeptTimings) GetRuns() *BuildRuns {
 	if x != nil {
-		return x.Notable
-	}
-	return nil
-}
-
-func (x *KeptTimings) GetOtherRuns() []uint64 {
-	if x != nil {
-		return x.OtherRuns
+		return x.Runs
 	}
 	return nil
 }
@@ -283,7 +274,7 @@ var File_owner_proto protoreflect.FileDescriptor
 
 const file_owner_proto_rawDesc = "" +
 	"\n" +
-	"\vowner.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rinsight.proto\x1a\fpieces.proto\"x\n" +
+	"\vowner.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rinsight.proto\x1a\fpieces.proto\x1a\vusage.proto\"x\n" +
 	"\n" +
 	"OwnedBuild\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x16\n" +
@@ -296,13 +287,11 @@ const file_owner_proto_rawDesc = "" +
 	"\x0eFollowedEvents\x12\x16\n" +
 	"\x06update\x18\x01 \x01(\fR\x06update\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xb3\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x93\x01\n" +
 	"\vKeptTimings\x12*\n" +
 	"\btimeline\x18\x01 \x01(\v2\x0e.quarry.v1.RefR\btimeline\x12\x18\n" +
-	"\atrouble\x18\x02 \x01(\tR\atrouble\x12)\n" +
-	"\anotable\x18\x03 \x03(\v2\x0f.quarry.v1.SpanR\anotable\x12\x1d\n" +
-	"\n" +
-	"other_runs\x18\x04 \x03(\x06R\totherRuns\x12\x14\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\x12(\n" +
+	"\x04runs\x18\x03 \x01(\v2\x14.quarry.v1.BuildRunsR\x04runs\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\x03R\x05chain2\xbb\x01\n" +
 	"\x06Owners\x12?\n" +
 	"\x06Follow\x12\x18.quarry.v1.FollowRequest\x1a\x19.quarry.v1.FollowedEvents0\x01\x122\n" +
@@ -330,7 +319,7 @@ var file_owner_proto_goTypes = []any{
 	(*Build)(nil),          // 4: quarry.v1.Build
 	(*Failure)(nil),        // 5: quarry.v1.Failure
 	(*Ref)(nil),            // 6: quarry.v1.Ref
-	(*Span)(nil),           // 7: quarry.v1.Span
+	(*BuildRuns)(nil),      // 7: quarry.v1.BuildRuns
 	(*Piece)(nil),          // 8: quarry.v1.Piece
 }
 var file_owner_proto_depIdxs = []int32{
@@ -338,7 +327,7 @@ var file_owner_proto_depIdxs = []int32{
 	0, // 1: quarry.v1.FollowRequest.build:type_name -> quarry.v1.OwnedBuild
 	5, // 2: quarry.v1.FollowedEvents.failures:type_name -> quarry.v1.Failure
 	6, // 3: quarry.v1.KeptTimings.timeline:type_name -> quarry.v1.Ref
-	7, // 4: quarry.v1.KeptTimings.notable:type_name -> quarry.v1.Span
+	7, // 4: quarry.v1.KeptTimings.runs:type_name -> quarry.v1.BuildRuns
 	1, // 5: quarry.v1.Owners.Follow:input_type -> quarry.v1.FollowRequest
 	0, // 6: quarry.v1.Owners.Spans:input_type -> quarry.v1.OwnedBuild
 	0, // 7: quarry.v1.Owners.KeepTimings:input_type -> quarry.v1.OwnedBuild
@@ -360,6 +349,7 @@ func file_owner_proto_init() {
 	file_common_proto_init()
 	file_insight_proto_init()
 	file_pieces_proto_init()
+	file_usage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -403,6 +403,7 @@ func (x *SubmitResponse) GetResult() *BuildResult {
 type BuildName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	WithNames     bool                   `protobuf:"varint,2,opt,name=with_names,json=withNames,proto3" json:"with_names,omitempty"` // for Steps: its last batches have `named`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +443,13 @@ func (x *BuildName) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *BuildName) GetWithNames() bool {
+	if x != nil {
+		return x.WithNames
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -728,7 +736,7 @@ func (x *CancelResponse) GetResult() *BuildResult {
 type StepsBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
-	Named         []*NamedStep           `protobuf:"bytes,2,rep,name=named,proto3" json:"named,omitempty"`      // only in a stored listing, and not in those of release 0.8
+	Named         []*NamedStep           `protobuf:"bytes,2,rep,name=named,proto3" json:"named,omitempty"`      // in a stored listing, but for those of release 0.8; see with_names
 	Sealers       *Sealers               `protobuf:"bytes,10,opt,name=sealers,proto3" json:"sealers,omitempty"` // only in a stored list
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1540,9 +1548,11 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\fR\x04lost\x12/\n" +
-	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"\x1b\n" +
+	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\":\n" +
 	"\tBuildName\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x85\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"with_names\x18\x02 \x01(\bR\twithNames\"\x85\x01\n" +
 	"\fWatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x17\n" +

@@ -23,7 +23,9 @@ const (
 
 type UsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Minutes       int64                  `protobuf:"varint,1,opt,name=minutes,proto3" json:"minutes,omitempty"` // to look back, up to a day's
+	Minutes       int64                  `protobuf:"varint,1,opt,name=minutes,proto3" json:"minutes,omitempty"` // to look back; for release 0.9
+	Window        int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`   // the same, and it goes first
+	Rows          int32                  `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`       // the most in each list of steps, and of labels; 0: ten
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,20 +67,39 @@ func (x *UsageRequest) GetMinutes() int64 {
 	return 0
 }
 
-// What the farm has done, as far as this leader has seen. Times and durations are in microseconds.
+func (x *UsageRequest) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetRows() int32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+// What the farm has done.
 type FarmUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
-	Points        []*UsagePoint          `protobuf:"bytes,3,rep,name=points,proto3" json:"points,omitempty"` // oldest first, for equal stretches of time
-	Users         []*UserUsage           `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`   // the heaviest first
-	Ran           int64                  `protobuf:"varint,5,opt,name=ran,proto3" json:"ran,omitempty"`      // steps of the builds that ended
-	Cached        int64                  `protobuf:"varint,6,opt,name=cached,proto3" json:"cached,omitempty"`
-	Slowest       []*StepUsage           `protobuf:"bytes,7,rep,name=slowest,proto3" json:"slowest,omitempty"`
-	Failing       []*StepUsage           `protobuf:"bytes,8,rep,name=failing,proto3" json:"failing,omitempty"`
-	Flaky         []*StepUsage           `protobuf:"bytes,9,rep,name=flaky,proto3" json:"flaky,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Since          int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until          int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Points         []*UsagePoint          `protobuf:"bytes,3,rep,name=points,proto3" json:"points,omitempty"` // of all platforms together, oldest first, for equal stretches of time
+	Users          []*UserUsage           `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`   // the heaviest first
+	Ran            int64                  `protobuf:"varint,5,opt,name=ran,proto3" json:"ran,omitempty"`      // steps of the builds that ended
+	Cached         int64                  `protobuf:"varint,6,opt,name=cached,proto3" json:"cached,omitempty"`
+	Slowest        []*StepUsage           `protobuf:"bytes,7,rep,name=slowest,proto3" json:"slowest,omitempty"`
+	Failing        []*StepUsage           `protobuf:"bytes,8,rep,name=failing,proto3" json:"failing,omitempty"`
+	Flaky          []*StepUsage           `protobuf:"bytes,9,rep,name=flaky,proto3" json:"flaky,omitempty"`
+	PlatformPoints []*UsagePoint          `protobuf:"bytes,10,rep,name=platform_points,json=platformPoints,proto3" json:"platform_points,omitempty"` // by platform, and then by time. A stretch with no leader has none
+	Labels         []*UserUsage           `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty"`                                       // the heaviest first
+	Costliest      []*StepUsage           `protobuf:"bytes,12,rep,name=costliest,proto3" json:"costliest,omitempty"`
+	Summed         bool                   `protobuf:"varint,13,opt,name=summed,proto3" json:"summed,omitempty"`   // by a leader that counts builds and flaky runs, as that of release 0.9 does not
+	Lasting        bool                   `protobuf:"varint,14,opt,name=lasting,proto3" json:"lasting,omitempty"` // it is in the ledger, which it cannot be during an upgrade from 0.9
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FarmUsage) Reset() {
@@ -174,15 +195,55 @@ func (x *FarmUsage) GetFlaky() []*StepUsage {
 	return nil
 }
 
+func (x *FarmUsage) GetPlatformPoints() []*UsagePoint {
+	if x != nil {
+		return x.PlatformPoints
+	}
+	return nil
+}
+
+func (x *FarmUsage) GetLabels() []*UserUsage {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *FarmUsage) GetCostliest() []*StepUsage {
+	if x != nil {
+		return x.Costliest
+	}
+	return nil
+}
+
+func (x *FarmUsage) GetSummed() bool {
+	if x != nil {
+		return x.Summed
+	}
+	return false
+}
+
+func (x *FarmUsage) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
 // Means over a stretch of time.
 type UsagePoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	Slots         float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	Busy          float64                `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"`
-	Waiting       float64                `protobuf:"fixed64,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Time           int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Slots          float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	Busy           float64                `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	Waiting        float64                `protobuf:"fixed64,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Platform       []byte                 `protobuf:"bytes,5,opt,name=platform,proto3" json:"platform,omitempty"`
+	Length         int64                  `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`      // of the stretch
+	Sampled        int64                  `protobuf:"varint,7,opt,name=sampled,proto3" json:"sampled,omitempty"`    // how much of that the means are of
+	Stranded       float64                `protobuf:"fixed64,8,opt,name=stranded,proto3" json:"stranded,omitempty"` // as in PlatformLoad
+	BuildersWanted float64                `protobuf:"fixed64,9,opt,name=builders_wanted,json=buildersWanted,proto3" json:"builders_wanted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UsagePoint) Reset() {
@@ -243,10 +304,48 @@ func (x *UsagePoint) GetWaiting() float64 {
 	return 0
 }
 
+func (x *UsagePoint) GetPlatform() []byte {
+	if x != nil {
+		return x.Platform
+	}
+	return nil
+}
+
+func (x *UsagePoint) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *UsagePoint) GetSampled() int64 {
+	if x != nil {
+		return x.Sampled
+	}
+	return 0
+}
+
+func (x *UsagePoint) GetStranded() float64 {
+	if x != nil {
+		return x.Stranded
+	}
+	return 0
+}
+
+func (x *UsagePoint) GetBuildersWanted() float64 {
+	if x != nil {
+		return x.BuildersWanted
+	}
+	return 0
+}
+
+// Of a user, or of the builds with a label.
 type UserUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"` // or KEY=VALUE
 	SlotTime      int64                  `protobuf:"varint,2,opt,name=slot_time,json=slotTime,proto3" json:"slot_time,omitempty"`
+	Builds        int64                  `protobuf:"varint,3,opt,name=builds,proto3" json:"builds,omitempty"`                              // that have ended
+	StoredBytes   int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // of a user, as the cache nodes tell a client
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,14 +394,40 @@ func (x *UserUsage) GetSlotTime() int64 {
 	return 0
 }
 
-// The steps of one name.
+func (x *UserUsage) GetBuilds() int64 {
+	if x != nil {
+		return x.Builds
+	}
+	return 0
+}
+
+func (x *UserUsage) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+// The steps of one full name.
 type StepUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Figure        int64                  `protobuf:"varint,2,opt,name=figure,proto3" json:"figure,omitempty"` // the longest run, or how often one failed, or passed only at a later attempt
-	Build         string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`    // an example: the longest, or the latest
-	Id            []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	Route         []byte                 `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"` // to its recipe: see step.Task
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Route []byte                 `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"` // to its recipe: see step.Task
+	// Only in a FarmUsage: what its list is ordered by, and an example of that.
+	Figure   int64  `protobuf:"varint,2,opt,name=figure,proto3" json:"figure,omitempty"`
+	Build    string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Id       []byte `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Runs     int64  `protobuf:"varint,6,opt,name=runs,proto3" json:"runs,omitempty"`         // failed ones too
+	Failures int64  `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"` // of runs, whether or not another attempt followed
+	Time     int64  `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`         // of the last run for each build, in all
+	Timed    int64  `protobuf:"varint,9,opt,name=timed,proto3" json:"timed,omitempty"`       // how many runs that is
+	Longest  int64  `protobuf:"varint,10,opt,name=longest,proto3" json:"longest,omitempty"`
+	// Those of its runs whose identity has both failed and passed.
+	FlakyFailed   int64        `protobuf:"varint,11,opt,name=flaky_failed,json=flakyFailed,proto3" json:"flaky_failed,omitempty"`
+	FlakyPassed   int64        `protobuf:"varint,12,opt,name=flaky_passed,json=flakyPassed,proto3" json:"flaky_passed,omitempty"`
+	LongestRun    *StepExample `protobuf:"bytes,13,opt,name=longest_run,json=longestRun,proto3" json:"longest_run,omitempty"`
+	LastFailure   *StepExample `protobuf:"bytes,14,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	Watched       bool         `protobuf:"varint,15,opt,name=watched,proto3" json:"watched,omitempty"` // it has failed lately, so its runs are counted even if they are short
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +469,13 @@ func (x *StepUsage) GetName() []byte {
 	return nil
 }
 
+func (x *StepUsage) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 func (x *StepUsage) GetFigure() int64 {
 	if x != nil {
 		return x.Figure
@@ -365,9 +497,541 @@ func (x *StepUsage) GetId() []byte {
 	return nil
 }
 
-func (x *StepUsage) GetRoute() []byte {
+func (x *StepUsage) GetRuns() int64 {
+	if x != nil {
+		return x.Runs
+	}
+	return 0
+}
+
+func (x *StepUsage) GetFailures() int64 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *StepUsage) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *StepUsage) GetTimed() int64 {
+	if x != nil {
+		return x.Timed
+	}
+	return 0
+}
+
+func (x *StepUsage) GetLongest() int64 {
+	if x != nil {
+		return x.Longest
+	}
+	return 0
+}
+
+func (x *StepUsage) GetFlakyFailed() int64 {
+	if x != nil {
+		return x.FlakyFailed
+	}
+	return 0
+}
+
+func (x *StepUsage) GetFlakyPassed() int64 {
+	if x != nil {
+		return x.FlakyPassed
+	}
+	return 0
+}
+
+func (x *StepUsage) GetLongestRun() *StepExample {
+	if x != nil {
+		return x.LongestRun
+	}
+	return nil
+}
+
+func (x *StepUsage) GetLastFailure() *StepExample {
+	if x != nil {
+		return x.LastFailure
+	}
+	return nil
+}
+
+func (x *StepUsage) GetWatched() bool {
+	if x != nil {
+		return x.Watched
+	}
+	return false
+}
+
+type StepExample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepExample) Reset() {
+	*x = StepExample{}
+	mi := &file_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepExample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepExample) ProtoMessage() {}
+
+func (x *StepExample) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepExample.ProtoReflect.Descriptor instead.
+func (*StepExample) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StepExample) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *StepExample) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// What the farm did in one stretch of time. The ledger keeps it, after a header that gives the version.
+type UsagePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"` // by the leader's clock
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Began         int64                  `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"` // by the ledger's stopwatch, which no clock disturbs
+	Ended         int64                  `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	Points        []*UsagePoint          `protobuf:"bytes,5,rep,name=points,proto3" json:"points,omitempty"`
+	Users         []*UserUsage           `protobuf:"bytes,6,rep,name=users,proto3" json:"users,omitempty"`
+	Labels        []*UserUsage           `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty"`
+	Ran           int64                  `protobuf:"varint,8,opt,name=ran,proto3" json:"ran,omitempty"`
+	Cached        int64                  `protobuf:"varint,9,opt,name=cached,proto3" json:"cached,omitempty"`
+	Steps         []*StepUsage           `protobuf:"bytes,10,rep,name=steps,proto3" json:"steps,omitempty"`
+	Failed        []*FailedIdentity      `protobuf:"bytes,11,rep,name=failed,proto3" json:"failed,omitempty"` // the latest last
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsagePage) Reset() {
+	*x = UsagePage{}
+	mi := &file_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsagePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsagePage) ProtoMessage() {}
+
+func (x *UsagePage) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
+func (*UsagePage) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UsagePage) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *UsagePage) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *UsagePage) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *UsagePage) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *UsagePage) GetPoints() []*UsagePoint {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
+func (x *UsagePage) GetUsers() []*UserUsage {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *UsagePage) GetLabels() []*UserUsage {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *UsagePage) GetRan() int64 {
+	if x != nil {
+		return x.Ran
+	}
+	return 0
+}
+
+func (x *UsagePage) GetCached() int64 {
+	if x != nil {
+		return x.Cached
+	}
+	return 0
+}
+
+func (x *UsagePage) GetSteps() []*StepUsage {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *UsagePage) GetFailed() []*FailedIdentity {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+// An identity that has failed. A later row for it replaces an earlier one.
+type FailedIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"` // the start of the id by which builds wait for it
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Route         []byte                 `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	Failures      int64                  `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"` // that are not yet counted as flaky
+	Passed        bool                   `protobuf:"varint,5,opt,name=passed,proto3" json:"passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedIdentity) Reset() {
+	*x = FailedIdentity{}
+	mi := &file_usage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedIdentity) ProtoMessage() {}
+
+func (x *FailedIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedIdentity.ProtoReflect.Descriptor instead.
+func (*FailedIdentity) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FailedIdentity) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *FailedIdentity) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *FailedIdentity) GetRoute() []byte {
 	if x != nil {
 		return x.Route
+	}
+	return nil
+}
+
+func (x *FailedIdentity) GetFailures() int64 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *FailedIdentity) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
+// The runs that a build waited for.
+type BuildRuns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Named []*NamedRun            `protobuf:"bytes,1,rep,name=named,proto3" json:"named,omitempty"` // those that failed, were flaky or were the slowest
+	// For each other, which has passed, four numbers: as NamedRun's number and key, a hash of its full name, and its time.
+	Others        []uint64 `protobuf:"fixed64,2,rep,packed,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildRuns) Reset() {
+	*x = BuildRuns{}
+	mi := &file_usage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildRuns) ProtoMessage() {}
+
+func (x *BuildRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildRuns.ProtoReflect.Descriptor instead.
+func (*BuildRuns) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BuildRuns) GetNamed() []*NamedRun {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *BuildRuns) GetOthers() []uint64 {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+type NamedRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"` // the same in all builds that waited for this run
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`       // as in FailedIdentity
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Route         []byte                 `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
+	Id            []byte                 `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	State         string                 `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"` // as in Span
+	Time          int64                  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Failures      uint32                 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"` // with its last attempt
+	Recorded      bool                   `protobuf:"varint,9,opt,name=recorded,proto3" json:"recorded,omitempty"` // it failed, and yet the trace has an entry for it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedRun) Reset() {
+	*x = NamedRun{}
+	mi := &file_usage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedRun) ProtoMessage() {}
+
+func (x *NamedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedRun.ProtoReflect.Descriptor instead.
+func (*NamedRun) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NamedRun) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *NamedRun) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *NamedRun) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *NamedRun) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *NamedRun) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *NamedRun) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *NamedRun) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *NamedRun) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *NamedRun) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
+// Changes the farm's usage in the ledger, which does not look into a page.
+type UsageNoted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pages         map[uint64][]byte      `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by number; an empty one is deleted
+	Summed        []uint64               `protobuf:"varint,2,rep,packed,name=summed,proto3" json:"summed,omitempty"`                                                                  // the finished indexes of the builds that the pages now count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageNoted) Reset() {
+	*x = UsageNoted{}
+	mi := &file_usage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageNoted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageNoted) ProtoMessage() {}
+
+func (x *UsageNoted) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageNoted.ProtoReflect.Descriptor instead.
+func (*UsageNoted) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UsageNoted) GetPages() map[uint64][]byte {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *UsageNoted) GetSummed() []uint64 {
+	if x != nil {
+		return x.Summed
 	}
 	return nil
 }
@@ -376,9 +1040,11 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\tquarry.v1\"(\n" +
+	"\vusage.proto\x12\tquarry.v1\"T\n" +
 	"\fUsageRequest\x12\x18\n" +
-	"\aminutes\x18\x01 \x01(\x03R\aminutes\"\xc8\x02\n" +
+	"\aminutes\x18\x01 \x01(\x03R\aminutes\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x05R\x04rows\"\x9c\x04\n" +
 	"\tFarmUsage\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12-\n" +
@@ -388,22 +1054,90 @@ const file_usage_proto_rawDesc = "" +
 	"\x06cached\x18\x06 \x01(\x03R\x06cached\x12.\n" +
 	"\aslowest\x18\a \x03(\v2\x14.quarry.v1.StepUsageR\aslowest\x12.\n" +
 	"\afailing\x18\b \x03(\v2\x14.quarry.v1.StepUsageR\afailing\x12*\n" +
-	"\x05flaky\x18\t \x03(\v2\x14.quarry.v1.StepUsageR\x05flaky\"d\n" +
+	"\x05flaky\x18\t \x03(\v2\x14.quarry.v1.StepUsageR\x05flaky\x12>\n" +
+	"\x0fplatform_points\x18\n" +
+	" \x03(\v2\x15.quarry.v1.UsagePointR\x0eplatformPoints\x12,\n" +
+	"\x06labels\x18\v \x03(\v2\x14.quarry.v1.UserUsageR\x06labels\x122\n" +
+	"\tcostliest\x18\f \x03(\v2\x14.quarry.v1.StepUsageR\tcostliest\x12\x16\n" +
+	"\x06summed\x18\r \x01(\bR\x06summed\x12\x18\n" +
+	"\alasting\x18\x0e \x01(\bR\alasting\"\xf7\x01\n" +
 	"\n" +
 	"UsagePoint\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12\x12\n" +
 	"\x04busy\x18\x03 \x01(\x01R\x04busy\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\x01R\awaiting\"<\n" +
+	"\awaiting\x18\x04 \x01(\x01R\awaiting\x12\x1a\n" +
+	"\bplatform\x18\x05 \x01(\fR\bplatform\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\x03R\x06length\x12\x18\n" +
+	"\asampled\x18\a \x01(\x03R\asampled\x12\x1a\n" +
+	"\bstranded\x18\b \x01(\x01R\bstranded\x12'\n" +
+	"\x0fbuilders_wanted\x18\t \x01(\x01R\x0ebuildersWanted\"w\n" +
 	"\tUserUsage\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x1b\n" +
-	"\tslot_time\x18\x02 \x01(\x03R\bslotTime\"s\n" +
+	"\tslot_time\x18\x02 \x01(\x03R\bslotTime\x12\x16\n" +
+	"\x06builds\x18\x03 \x01(\x03R\x06builds\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\"\xbb\x03\n" +
 	"\tStepUsage\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05route\x18\x05 \x01(\fR\x05route\x12\x16\n" +
 	"\x06figure\x18\x02 \x01(\x03R\x06figure\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02id\x12\x14\n" +
-	"\x05route\x18\x05 \x01(\fR\x05routeB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x12\n" +
+	"\x04runs\x18\x06 \x01(\x03R\x04runs\x12\x1a\n" +
+	"\bfailures\x18\a \x01(\x03R\bfailures\x12\x12\n" +
+	"\x04time\x18\b \x01(\x03R\x04time\x12\x14\n" +
+	"\x05timed\x18\t \x01(\x03R\x05timed\x12\x18\n" +
+	"\alongest\x18\n" +
+	" \x01(\x03R\alongest\x12!\n" +
+	"\fflaky_failed\x18\v \x01(\x03R\vflakyFailed\x12!\n" +
+	"\fflaky_passed\x18\f \x01(\x03R\vflakyPassed\x127\n" +
+	"\vlongest_run\x18\r \x01(\v2\x16.quarry.v1.StepExampleR\n" +
+	"longestRun\x129\n" +
+	"\flast_failure\x18\x0e \x01(\v2\x16.quarry.v1.StepExampleR\vlastFailure\x12\x18\n" +
+	"\awatched\x18\x0f \x01(\bR\awatched\"3\n" +
+	"\vStepExample\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xf5\x02\n" +
+	"\tUsagePage\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\x03R\x05ended\x12-\n" +
+	"\x06points\x18\x05 \x03(\v2\x15.quarry.v1.UsagePointR\x06points\x12*\n" +
+	"\x05users\x18\x06 \x03(\v2\x14.quarry.v1.UserUsageR\x05users\x12,\n" +
+	"\x06labels\x18\a \x03(\v2\x14.quarry.v1.UserUsageR\x06labels\x12\x10\n" +
+	"\x03ran\x18\b \x01(\x03R\x03ran\x12\x16\n" +
+	"\x06cached\x18\t \x01(\x03R\x06cached\x12*\n" +
+	"\x05steps\x18\n" +
+	" \x03(\v2\x14.quarry.v1.StepUsageR\x05steps\x121\n" +
+	"\x06failed\x18\v \x03(\v2\x19.quarry.v1.FailedIdentityR\x06failed\"\x80\x01\n" +
+	"\x0eFailedIdentity\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05route\x18\x03 \x01(\fR\x05route\x12\x1a\n" +
+	"\bfailures\x18\x04 \x01(\x03R\bfailures\x12\x16\n" +
+	"\x06passed\x18\x05 \x01(\bR\x06passed\"N\n" +
+	"\tBuildRuns\x12)\n" +
+	"\x05named\x18\x01 \x03(\v2\x13.quarry.v1.NamedRunR\x05named\x12\x16\n" +
+	"\x06others\x18\x02 \x03(\x06R\x06others\"\xd0\x01\n" +
+	"\bNamedRun\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
+	"\x05route\x18\x04 \x01(\fR\x05route\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12\x12\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\x12\x1a\n" +
+	"\bfailures\x18\b \x01(\rR\bfailures\x12\x1a\n" +
+	"\brecorded\x18\t \x01(\bR\brecorded\"\x96\x01\n" +
+	"\n" +
+	"UsageNoted\x126\n" +
+	"\x05pages\x18\x01 \x03(\v2 .quarry.v1.UsageNoted.PagesEntryR\x05pages\x12\x16\n" +
+	"\x06summed\x18\x02 \x03(\x04R\x06summed\x1a8\n" +
+	"\n" +
+	"PagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_usage_proto_rawDescOnce sync.Once
@@ -417,25 +1151,44 @@ func file_usage_proto_rawDescGZIP() []byte {
 	return file_usage_proto_rawDescData
 }
 
-var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_usage_proto_goTypes = []any{
-	(*UsageRequest)(nil), // 0: quarry.v1.UsageRequest
-	(*FarmUsage)(nil),    // 1: quarry.v1.FarmUsage
-	(*UsagePoint)(nil),   // 2: quarry.v1.UsagePoint
-	(*UserUsage)(nil),    // 3: quarry.v1.UserUsage
-	(*StepUsage)(nil),    // 4: quarry.v1.StepUsage
+	(*UsageRequest)(nil),   // 0: quarry.v1.UsageRequest
+	(*FarmUsage)(nil),      // 1: quarry.v1.FarmUsage
+	(*UsagePoint)(nil),     // 2: quarry.v1.UsagePoint
+	(*UserUsage)(nil),      // 3: quarry.v1.UserUsage
+	(*StepUsage)(nil),      // 4: quarry.v1.StepUsage
+	(*StepExample)(nil),    // 5: quarry.v1.StepExample
+	(*UsagePage)(nil),      // 6: quarry.v1.UsagePage
+	(*FailedIdentity)(nil), // 7: quarry.v1.FailedIdentity
+	(*BuildRuns)(nil),      // 8: quarry.v1.BuildRuns
+	(*NamedRun)(nil),       // 9: quarry.v1.NamedRun
+	(*UsageNoted)(nil),     // 10: quarry.v1.UsageNoted
+	nil,                    // 11: quarry.v1.UsageNoted.PagesEntry
 }
 var file_usage_proto_depIdxs = []int32{
-	2, // 0: quarry.v1.FarmUsage.points:type_name -> quarry.v1.UsagePoint
-	3, // 1: quarry.v1.FarmUsage.users:type_name -> quarry.v1.UserUsage
-	4, // 2: quarry.v1.FarmUsage.slowest:type_name -> quarry.v1.StepUsage
-	4, // 3: quarry.v1.FarmUsage.failing:type_name -> quarry.v1.StepUsage
-	4, // 4: quarry.v1.FarmUsage.flaky:type_name -> quarry.v1.StepUsage
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: quarry.v1.FarmUsage.points:type_name -> quarry.v1.UsagePoint
+	3,  // 1: quarry.v1.FarmUsage.users:type_name -> quarry.v1.UserUsage
+	4,  // 2: quarry.v1.FarmUsage.slowest:type_name -> quarry.v1.StepUsage
+	4,  // 3: quarry.v1.FarmUsage.failing:type_name -> quarry.v1.StepUsage
+	4,  // 4: quarry.v1.FarmUsage.flaky:type_name -> quarry.v1.StepUsage
+	2,  // 5: quarry.v1.FarmUsage.platform_points:type_name -> quarry.v1.UsagePoint
+	3,  // 6: quarry.v1.FarmUsage.labels:type_name -> quarry.v1.UserUsage
+	4,  // 7: quarry.v1.FarmUsage.costliest:type_name -> quarry.v1.StepUsage
+	5,  // 8: quarry.v1.StepUsage.longest_run:type_name -> quarry.v1.StepExample
+	5,  // 9: quarry.v1.StepUsage.last_failure:type_name -> quarry.v1.StepExample
+	2,  // 10: quarry.v1.UsagePage.points:type_name -> quarry.v1.UsagePoint
+	3,  // 11: quarry.v1.UsagePage.users:type_name -> quarry.v1.UserUsage
+	3,  // 12: quarry.v1.UsagePage.labels:type_name -> quarry.v1.UserUsage
+	4,  // 13: quarry.v1.UsagePage.steps:type_name -> quarry.v1.StepUsage
+	7,  // 14: quarry.v1.UsagePage.failed:type_name -> quarry.v1.FailedIdentity
+	9,  // 15: quarry.v1.BuildRuns.named:type_name -> quarry.v1.NamedRun
+	11, // 16: quarry.v1.UsageNoted.pages:type_name -> quarry.v1.UsageNoted.PagesEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }
@@ -449,7 +1202,7 @@ func file_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_usage_proto_rawDesc), len(file_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,7 @@ func TestUsageCountsEachRunOnceAndSaysWhatItSamples(t *testing.T) {
 	b.open(root + "usage")
 	b.await("#slowest", "held")
 	b.await("#hits", "1 of 2 steps")
-	b.await("main", "sampled once a second", "only the present leader's time")
+	b.await("main", "sampled once a second")
 }
 
 func TestAStepThatHasLeftItsSlotIsNotRunning(t *testing.T) {

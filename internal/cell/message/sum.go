@@ -32,12 +32,15 @@ func SumReplies(parts []FarmReply) (sum FarmReply) {
 
 // sumSnapshots counts a build once, though every cell knows of it.
 func sumSnapshots(parts []*wire.ClusterSnapshot) *wire.ClusterSnapshot {
-	sum := &wire.ClusterSnapshot{}
+	sum := &wire.ClusterSnapshot{BuildSlots: map[string]int64{}}
 	users, invocations := map[string]*wire.UserQueue{}, map[[2]string]*wire.InvocationLoad{}
 	for _, part := range parts {
 		sum.Running, sum.Waiting = sum.GetRunning()+part.GetRunning(), sum.GetWaiting()+part.GetWaiting()
 		sum.Backups, sum.Stops = sum.GetBackups()+part.GetBackups(), sum.GetStops()+part.GetStops()
 		sum.Guessed += part.GetGuessed()
+		for build, slots := range part.GetBuildSlots() {
+			sum.BuildSlots[build] += slots
+		}
 		for _, queue := range part.GetQueues() {
 			all, earlier := proto.CloneOf(queue), users[string(queue.GetUser())]
 			all.Builds = max(all.GetBuilds(), earlier.GetBuilds())

@@ -6,6 +6,7 @@ package timeline
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -149,7 +150,7 @@ func (r *Recording) ToStore(running map[step.ID]*step.Run, moved bool) []*wire.S
 	isRecipe := func(output content.Entry) bool { return output.Kind == content.KindRecipe }
 	for _, batch := range answers {
 		for _, a := range batch.answers {
-			if before < thinFirst || after <= thinLast || a.Entry == nil ||
+			if before < thinFirst || after <= thinLast || a.Entry == nil || a.Entry.FailedRuns > 0 ||
 				thin && slices.ContainsFunc(a.Entry.Outputs, isRecipe) {
 				kept[Key(a.ID[:])] = true
 			}
@@ -205,7 +206,11 @@ func (r *Recording) place(span *wire.Span, run *step.Run) {
 func (r *Recording) conclude(span *wire.Span, answer *step.Answer, at int64) {
 	if span.State, span.Ended = wire.SpanFailed, at; answer.Failure == nil {
 		span.State, span.Id, span.Builder = wire.SpanRan, answer.Entry.ID[:], answer.Entry.Builder
-		span.Flaky = answer.Entry.FailedRuns > 0 && !answer.Entry.Recorded.Before(r.accepted)
+		if r.noteFlaky(span, answer.Entry); answer.ID != answer.Entry.ID {
+			span.WantedAs = KeyOf(answer.ID[:]).Number()
+		}
+	} else {
+		span.Failures = uint32(answer.Failure.FailedRunsInAll())
 	}
 	if run := answer.Run; run != nil {
 		r.place(span, run)
@@ -220,9 +225,18 @@ func (r *Recording) conclude(span *wire.Span, answer *step.Answer, at int64) {
 // FromEntry returns the span of a step whose timings are lost.
 func (r *Recording) FromEntry(name string, entry *step.Entry) *wire.Span {
 	started, recorded := r.Offset(entry.Started), r.Offset(entry.Recorded)
-	return &wire.Span{
+	span := &wire.Span{
 		Name: NameOf(name), Id: entry.ID[:], State: wire.SpanRan, Builder: entry.Builder,
 		Wanted: min(started, recorded), Leased: min(started, recorded), Ended: recorded, Coarse: true,
+	}
+	r.noteFlaky(span, entry)
+	return span
+}
+
+// noteFlaky passes over an entry from before the build, as that of a rerun is.
+func (r *Recording) noteFlaky(span *wire.Span, entry *step.Entry) {
+	if span.Flaky = entry.FailedRuns > 0 && !entry.Recorded.Before(r.accepted); span.GetFlaky() {
+		span.Failures = uint32(entry.FailedRuns)
 	}
 }
 
@@ -246,11 +260,15 @@ func KeyOf(id []byte) (key Key) {
 	return key
 }
 
+// Number returns the key as a number.
+func (k Key) Number() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
 // Encode returns the stored form of timings, whose spans it changes.
 func Encode(timings *wire.StoredSpans) ([]byte, error) {
 	for _, span := range timings.GetSpans() {
 		if span.GetState() == wire.SpanRan {
 			span.Name, span.Route, span.Id = nil, nil, span.GetId()[:min(len(span.GetId()), len(Key{}))]
+			span.WantedAs = 0
 		}
 	}
 	return proto.MarshalOptions{}.MarshalAppend([]byte(header), timings)

@@ -1,10 +1,13 @@
-// Package usage keeps a day of a farm's load, and the steps that cost it most. It lives in the leader's memory,
-// within a fixed bound, and nothing waits for it.
+// Package usage sums up what a farm has done: its load, who used it, and which steps were slow, failed or were flaky.
+//
+// The leader adds to an open page, and closes that about once a second. The ledger keeps the closed pages, so the next
+// leader goes on with them. Neighbouring pages are merged as they age, and each table of a page has a bound, so a
+// week takes about 200 pages however many builds it had. No build waits for any of this. See journal/usage.md.
 package usage
 
 import (
-	"cmp"
-	"maps"
+	"bytes"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,170 +18,150 @@ import (
 )
 
 const (
-	// SampleInterval is the time that one call of Sample stands for.
+	// SampleInterval is how often the load is sampled. A shorter one would cost each cell more passes over its builds.
 	SampleInterval = time.Second
-	// Kept is how far a Log looks back.
-	Kept = 24 * time.Hour
+	// idleInterval is how long a page stays open while nothing happens, so that an idle cluster seldom writes.
+	idleInterval = time.Minute
+	// agePerLength says when pages are merged: a page is at least so many times as old as it is long. That is also
+	// how exact the start of a question's window is.
+	agePerLength = 12
 
-	periodLength = 5 * time.Minute
-	pointLength  = 5 * time.Second
-	maxPoints    = 240
-	maxUsers     = 50
+	header = "quarry usage 1\n"
 )
 
-// A Log is safe for concurrent use, and its zero value is ready.
+// A Moment is the time by the leader's clock, which people ask by, and by the ledger's stopwatch, which pages age by.
+type Moment struct {
+	Clock     time.Time
+	Stopwatch time.Duration
+}
+
+// A Log is safe for concurrent use.
 type Log struct {
-	mu      sync.Mutex
-	periods []*period // oldest first
-
-	counted, countedBefore map[uint64]bool
+	mu     sync.Mutex
+	closed []closedPage // oldest first
+	open   *page
+	summed []uint64 // the finished indexes of the builds that the open page counts
+	lively bool     // a slot was busy or a build ended, in the open page's time
+	memory
 }
 
-type period struct {
-	start                   time.Time
-	points                  [periodLength / pointLength]sums
-	slotTime                map[string]time.Duration
-	ran, cached             int64
-	slowest, failing, flaky board
+// A closedPage is kept as it is stored, which takes a fifth of the memory.
+type closedPage struct {
+	number uint64
+	extent
+	data []byte
 }
 
-type sums struct{ samples, slots, busy, waiting int64 }
+// NewLog returns a log whose first page begins now.
+func NewLog(now Moment) *Log { return &Log{open: newPage(extentAt(now))} }
 
-func (s *sums) add(more sums) {
-	*s = sums{s.samples + more.samples, s.slots + more.slots, s.busy + more.busy, s.waiting + more.waiting}
-}
-
-// at returns the period to add to. Periods follow the monotonic clock, so a jump of the date disturbs none.
-func (l *Log) at(now time.Time) *period {
-	if len(l.periods) == 0 || now.Sub(l.periods[len(l.periods)-1].start) >= periodLength {
-		l.periods = slices.DeleteFunc(l.periods, func(p *period) bool { return now.Sub(p.start) > Kept+periodLength })
-		l.periods = append(l.periods, &period{start: now, slotTime: map[string]time.Duration{}})
-	}
-	return l.periods[len(l.periods)-1]
-}
-
-// Sample notes the farm's load.
-func (l *Log) Sample(now time.Time, snapshot *wire.ClusterSnapshot) {
+// Restore takes a page that an earlier leader stored. They must come in order, and before any is closed.
+func (l *Log) Restore(number uint64, data []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p, sample := l.at(now), sums{samples: 1, waiting: snapshot.GetWaiting()}
-	for _, platform := range snapshot.GetPlatforms() {
-		sample.add(sums{slots: platform.GetSlots(), busy: platform.GetBusy()})
-	}
-	p.points[max(now.Sub(p.start), 0)/pointLength].add(sample)
-	for _, queue := range snapshot.GetQueues() {
-		if queue.GetSlots() > 0 {
-			p.slotTime[string(queue.GetUser())] += time.Duration(queue.GetSlots()) * SampleInterval
-		}
-	}
+	stored, err := decode(data)
+	l.closed = append(l.closed, closedPage{number, extentOf(stored), slices.Clone(data)}) // one that is unread expires
+	l.recall(stored)
+	return err
 }
 
-// Ended notes a finished build, and the steps that it waited for.
-func (l *Log) Ended(now time.Time, build *wire.Build, spans []*wire.Span, otherRuns ...uint64) {
+// Sample notes the farm's load, as it is taken to have been for the last stretch of time.
+// labelsOf returns those of an unfinished build.
+func (l *Log) Sample(now time.Time, stretch time.Duration, farm *wire.ClusterSnapshot, labelsOf func(string) []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p, progress := l.at(now), build.GetResult().GetProgress()
-	ran := progress.GetRan()
-	for _, span := range spans {
-		took := runTime(build, span)
-		if took > p.slowest.floor {
-			p.slowest.add(example(build, span, took), longest, slowestNames)
-		}
-		failed := span.GetState() == wire.SpanFailed && took > 0 // or else it never ran
-		switch {
-		case !failed && span.GetState() != wire.SpanRan:
-		case !l.isNewRun(numberOf(span)):
-			if !failed {
-				ran--
-			}
-		case failed:
-			p.failing.add(example(build, span, 1), total, countedNames)
-		case span.GetFlaky():
-			p.flaky.add(example(build, span, 1), total, countedNames)
-		}
-	}
-	for _, run := range otherRuns {
-		if !l.isNewRun(run) {
-			ran--
-		}
-	}
-	if !build.GetRequest().GetCheck() {
-		p.ran, p.cached = p.ran+max(ran, 0), p.cached+progress.GetCached()
-	}
-}
-
-// Condense returns, for Ended, copies of the spans that it may name, and a number for each other run.
-func Condense(build *wire.Build, spans []*wire.Span) (notable []*wire.Span, otherRuns []uint64) {
-	times := make([]int64, len(spans))
-	for i, span := range spans {
-		times[i] = runTime(build, span)
-	}
-	slices.Sort(times)
-	slow, slowest := int64(0), 0
-	if len(times) > slowestNames {
-		slow = times[len(times)-slowestNames]
-	}
-	for _, span := range spans {
-		took := runTime(build, span)
-		isSlow := took > slow || took == slow && slowest < slowestNames
-		if isSlow {
-			slowest++
-		}
-		if isSlow || span.GetState() == wire.SpanFailed || span.GetFlaky() {
-			notable = append(notable, proto.CloneOf(span))
-		} else if span.GetState() == wire.SpanRan {
-			otherRuns = append(otherRuns, numberOf(span))
-		}
-	}
-	return notable, otherRuns
-}
-
-// runTime goes by the lease where no builder has reported, as for a step that was stopped.
-func runTime(build *wire.Build, span *wire.Span) int64 {
-	if ran := span.GetTiming().GetRun(); ran > 0 || span.GetLeased() == 0 {
-		return ran
-	}
-	return cmp.Or(span.GetEnded(), build.GetFinished()-build.GetAccepted()) - span.GetLeased()
-}
-
-// Since sums up the periods that reach into the last window.
-func (l *Log) Since(now time.Time, window time.Duration) *wire.FarmUsage {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.at(now)
-	periods := slices.DeleteFunc(slices.Clone(l.periods), func(p *period) bool {
-		return now.Sub(p.start) >= window+periodLength
-	})
-	since := periods[0].start
-	stretch := (now.Sub(since) / maxPoints).Truncate(pointLength) + pointLength
-	usage := &wire.FarmUsage{Since: since.UnixMicro(), Until: now.UnixMicro()}
-	points, all := make([]sums, max(now.Sub(since), 0)/stretch+1), period{slotTime: map[string]time.Duration{}}
-	for _, p := range periods {
-		for i, point := range p.points {
-			at := (p.start.Sub(since) + time.Duration(i)*pointLength) / stretch
-			points[min(int(at), len(points)-1)].add(point)
-		}
-		for user, held := range p.slotTime {
-			all.slotTime[user] += held
-		}
-		usage.Ran, usage.Cached = usage.GetRan()+p.ran, usage.GetCached()+p.cached
-		all.slowest.merge(&p.slowest, longest)
-		all.failing.merge(&p.failing, total)
-		all.flaky.merge(&p.flaky, total)
-	}
-	for i, point := range points {
-		mean := func(sum int64) float64 { return float64(sum) / float64(max(point.samples, 1)) }
-		usage.Points = append(usage.Points, &wire.UsagePoint{
-			Time:  since.Add(time.Duration(i) * stretch).UnixMicro(),
-			Slots: mean(point.slots), Busy: mean(point.busy), Waiting: mean(point.waiting),
+	length := stretch.Microseconds()
+	for _, p := range farm.GetPlatforms() {
+		l.open.points = append(l.open.points, &wire.UsagePoint{
+			Platform: p.GetPlatform(), Time: now.UnixMicro() - length, Length: length, Sampled: length,
+			Slots: float64(p.GetSlots()), Busy: float64(p.GetBusy()), Waiting: float64(p.GetWaiting()),
+			Stranded: float64(p.GetStranded()), BuildersWanted: float64(p.GetBuildersWanted()),
 		})
 	}
-	users := slices.SortedFunc(maps.Keys(all.slotTime), func(a, b string) int {
-		return cmp.Or(cmp.Compare(all.slotTime[b], all.slotTime[a]), cmp.Compare(a, b))
-	})
-	for _, user := range users[:min(len(users), maxUsers)] {
-		usage.Users = append(usage.Users, &wire.UserUsage{User: []byte(user), SlotTime: all.slotTime[user].Microseconds()})
+	for _, queue := range farm.GetQueues() {
+		if queue.GetSlots() > 0 {
+			l.open.users.row(string(queue.GetUser())).SlotTime += queue.GetSlots() * length
+			l.lively = true
+		}
 	}
-	usage.Slowest, usage.Failing, usage.Flaky = all.slowest.top(shown), all.failing.top(shown), all.flaky.top(shown)
-	return usage
+	for build, slots := range farm.GetBuildSlots() {
+		for _, label := range usersLabels(labelsOf(build)) {
+			l.open.labels.row(label).SlotTime += slots * length
+		}
+	}
+}
+
+// Skip notes that a finished build will never be counted, since it is forgotten.
+func (l *Log) Skip(finishedIndex uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.summed = append(l.summed, finishedIndex)
+}
+
+// Close closes the open page, merges the pages that have aged, and drops those that are older than the retention time.
+// It returns what the ledger must do likewise, and the new page's number. It returns nil if nothing has happened
+// and the page is young, or if the page is empty and early is set.
+func (l *Log) Close(now Moment, retention time.Duration, early bool) (changes *wire.UsageNoted, number uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	young := now.Stopwatch.Microseconds()-l.open.began < idleInterval.Microseconds()
+	if !l.lively && young && (!early || len(l.open.points) == 0) {
+		return nil, 0
+	}
+	if len(l.closed) > 0 {
+		number = l.closed[len(l.closed)-1].number + 1
+	}
+	changes = &wire.UsageNoted{Pages: map[uint64][]byte{}, Summed: l.summed}
+	l.age(now, retention, changes.GetPages())
+	l.open.extent = l.open.with(extentAt(now))
+	l.closed = append(l.closed, l.open.close(number))
+	changes.Pages[number] = l.closed[len(l.closed)-1].data
+	l.open, l.summed, l.lively = newPage(extentAt(now)), nil, false
+	return changes, number
+}
+
+// age puts the pages that it changes in changed, and nil for those that it drops.
+func (l *Log) age(now Moment, retention time.Duration, changed map[uint64][]byte) {
+	var kept []closedPage
+	for _, p := range l.closed {
+		age, last := now.Stopwatch.Microseconds()-p.ended, len(kept)-1
+		switch {
+		case age > retention.Microseconds():
+			changed[p.number] = nil
+		case last >= 0 && kept[last].with(p.extent).fitsIn(age/agePerLength):
+			kept[last] = merge(kept[last], p).close(kept[last].number)
+			changed[kept[last].number], changed[p.number] = kept[last].data, nil
+		default:
+			kept = append(kept, p)
+		}
+	}
+	l.closed = kept
+}
+
+func merge(pages ...closedPage) *page {
+	sum := newPage(pages[0].extent)
+	for _, p := range pages {
+		stored, _ := decode(p.data) // Restore has told of one that cannot be read, and it counts as empty
+		sum.add(stored)
+		sum.extent = sum.with(p.extent)
+	}
+	return sum
+}
+
+func (p *page) close(number uint64) closedPage {
+	data, _ := proto.MarshalOptions{}.MarshalAppend([]byte(header), p.stored()) // its texts are bytes, so it cannot fail
+	return closedPage{number, p.extent, data}
+}
+
+func decode(data []byte) (*wire.UsagePage, error) {
+	stored := new(wire.UsagePage)
+	if body, known := bytes.CutPrefix(data, []byte(header)); !known || proto.Unmarshal(body, stored) != nil {
+		return nil, errors.New("a page of the farm's usage is not in a format that this version of Quarry can read")
+	}
+	return stored, nil
+}
+
+// usersLabels leaves out those that Quarry has given.
+func usersLabels(labels []string) []string {
+	return slices.DeleteFunc(slices.Clone(labels), wire.IsOwnLabel)
 }

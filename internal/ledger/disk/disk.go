@@ -22,6 +22,8 @@ import (
 
 // The first byte of each key. They are part of the stored format.
 const (
+	PrefixUnsummed      = 'A' // a build's finished index
+	PrefixUsage         = 'B' // the number of a page
 	PrefixCells         = 'C' // which table
 	PrefixMirrors       = 'D' // which list
 	PrefixKey           = 'E' // the id of a key

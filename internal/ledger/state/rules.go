@@ -136,6 +136,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.post(kind.CellPosted)
 	case *wire.Fact_FetchAllowed:
 		return put(a, disk.PrefixMirrors, a.mirrors, presentMirrors, kind.FetchAllowed)
+	case *wire.Fact_UsageNoted:
+		return a.noteUsage(kind.UsageNoted)
 	case *wire.Fact_FarmDivided:
 		return a.divide(kind.FarmDivided)
 	case *wire.Fact_StepStopped:
@@ -197,6 +199,7 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	}
 	a.noteEnd(build)
 	a.endPart(build)
+	a.noteUnsummed(build)
 	a.batch.Delete(disk.Key(disk.PrefixUnfinished, build.GetId()))
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
 	a.finished = append(a.finished, build.GetId())

@@ -1,0 +1,116 @@
+package e2e_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// toss builds a recipe with a step that waits at the gate, and passes or fails each of its attempts.
+func toss(t *testing.T, w *harness.Workspace, gate *harness.Gate, file string, passes ...bool) string {
+	t.Helper()
+	id := w.Detach(file, "--label", "job=toss")
+	for _, pass := range passes {
+		pid, release := gate.AwaitArrival(), harness.ReleaseOtherwise
+		if pass {
+			release = harness.Release
+		}
+		harness.Check(t, release(pid))
+		harness.AwaitDeath(t, pid)
+	}
+	w.Quarry("wait", id).Expect(t, map[bool]int{true: 0, false: 1}[passes[len(passes)-1]])
+	return id
+}
+
+func offering(all steps) recipe {
+	outputs := names{}
+	for name := range all {
+		outputs[name] = name + "^out"
+	}
+	return recipe{Steps: all, Outputs: outputs}
+}
+
+func TestUsageAndFlakyStepsOutlastALeaderAndARestart(t *testing.T) {
+	c, w := onOwn(t, "--schedulers=3", "--caches=1", "--builders=1")
+	gate := harness.NewGate(t)
+	coin := shell(gate.Choice()+" && touch out", nil)
+	observed, retried := coin, coin
+	observed.Workspace, observed.Outputs = &harness.StepWorkspace{}, nil
+	retried.Attempts, retried.Env = 3, names{"A": "a"}
+	for name, s := range (steps{"coin": coin, "observed": observed}) {
+		toss(t, w, gate, w.WriteRecipe(name+".json", offering(steps{name: s})), false)
+	}
+	toss(t, w, gate, "observed.json", true)
+	toss(t, w, gate, w.WriteRecipe("retried.json", offering(steps{"retried": retried})), false, false, true)
+	w.BuildFails("step_failed", w.WriteRecipe("build.json", only(shell("false", nil))), "--user=bob")
+	w.Build(w.WriteRecipe("build.json", only(shell("sleep 2; head -c 100000 /dev/urandom >out", nil))), "--user=bob")
+
+	type line struct {
+		Name, User, Label      string
+		Failed, Passed, Builds int
+		SlotSeconds            float64 `json:"slot_seconds"`
+		StoredBytes            int     `json:"stored_bytes"`
+	}
+	await := func(when, flaky string, tosses int) {
+		harness.Await(t, "the history "+when, func() bool {
+			var got []string
+			for _, l := range harness.DecodeLines[line](t, w.JSON(0, "flaky")) {
+				got = append(got, fmt.Sprint(l.Name, " ", l.Failed, " ", l.Passed))
+			}
+			labels := harness.DecodeLines[line](t, w.JSON(0, "usage", "--labels"))
+			bob := slices.ContainsFunc(harness.DecodeLines[line](t, w.JSON(0, "usage", "--since=1h")), func(l line) bool {
+				return l.User == "bob" && l.Builds == 2 && l.SlotSeconds > 0 && l.StoredBytes >= 100000
+			})
+			return bob && strings.Join(got, ", ") == flaky && len(labels) == 1 && labels[0].Builds == tosses
+		})
+	}
+	await("under the first leader", "retried 2 1, observed 1 1", 4)
+	toss(t, w, gate, "coin.json", true)
+	c.Leader(t).Kill(t) // before it has summed that build up
+	await("under the next leader", "retried 2 1, coin 1 1, observed 1 1", 5)
+	c.Process().Terminate()
+	c.Resume(t)
+	await("after a restart", "retried 2 1, coin 1 1, observed 1 1", 5)
+	contains(t, "the table", w.Quarry("flaky").Expect(t, 0).Stdout, "66.7%")
+	w.Quarry("usage", "--since=0s").Expect(t, 2, "a second or more")
+}
+
+func TestCompareNamesTheStepsThatDifferAndWhy(t *testing.T) {
+	w, gate := onShared(t), harness.NewGate(t)
+	changes := func(first, second string) (got string) {
+		for _, l := range harness.DecodeLines[struct{ Name, Change string }](t, w.JSON(0, "compare", first, second)) {
+			got += l.Name + " " + l.Change + ", "
+		}
+		return got
+	}
+	version := func(name, twin string) string {
+		w.Write("source", name+w.Dir)
+		return w.Build(w.WriteRecipe("build.json", offering(steps{
+			name: shell("echo "+name+" >out", nil), "twin": shell("echo twin >out", nil), twin: shell("echo twin >out", nil),
+			"edited": shell(
+				"echo same >out",
+				inputs{"source": "./source"},
+			), "user": shell("cp in out", inputs{"in": "edited^out"}),
+		}))).ID
+	}
+	first, second := version("old", "a twin"), version("new", "twin")
+	equal(t, "the changes", changes(first, second), "a twin removed, edited changed, new added, old removed, ")
+	equal(t, "those from itself", changes(first, first), "")
+	text := w.Quarry("compare", first, second).Expect(t, 0).Stdout
+	contains(t, "the reasons", text, "input source changed")
+	contains(t, "the times", text, "STEP ON EITHER CRITICAL PATH")
+
+	coin := shell(gate.Choice()+" && touch out", nil)
+	observed := coin
+	observed.Workspace, observed.Outputs = &harness.StepWorkspace{}, nil
+	for name, s := range (steps{"coin": coin, "observed": observed}) {
+		file := w.WriteRecipe("build.json", offering(steps{name: s}))
+		failed, passed := toss(t, w, gate, file, false), toss(t, w, gate, file, true)
+		equal(t, "the changes", changes(failed, passed), name+" verdict, ")
+	}
+	w.Quarry("compare", first).Expect(t, 2, "is missing")
+	w.Quarry("compare", first, "unknown").Expect(t, 2, "no build")
+}
