@@ -14,11 +14,21 @@ import (
 
 // A step that was lowered for its busy children would starve beside its neighbours.
 func TestAStepHasItsPriorityAgainAfterItsSwarm(t *testing.T) {
-	f := start(t, Config{})
-	spec := f.spec("perl", "-e", fmt.Sprintf(`$first = getpriority 0, 0; @all = map { fork or do { 1 while 1 } } 1..%d;
-		sleep 1; kill PIPE, @all; 1 while wait > 0; print getpriority(0, 0) - $first`, 9+2*runtime.NumCPU()))
-	spec.LastResort = true // or else a busy machine could end it as a swarm
-	f.expect(spec, "0")
+	script := fmt.Sprintf(`$first = getpriority 0, 0; @all = map { fork or do { 1 while 1 } } 1..%d;
+		sleep 1; kill PIPE, @all; 1 while wait > 0; print getpriority(0, 0) - $first`, 9+2*runtime.NumCPU())
+	for _, room := range []struct{ apart, last bool }{{false, false}, {true, false}, {true, true}} {
+		// A busy machine can have a run ended as a swarm. That shows nothing, so another with the same room must follow.
+		exit, printed := Exit{Swarmed: true}, ""
+		for try := 0; exit.Swarmed && try < 10; try++ {
+			f := start(t, Config{}) // which remembers no swarm
+			spec := f.spec("perl", "-e", script)
+			spec.Apart, spec.LastResort = room.apart, room.last
+			exit, printed = f.run(spec)
+		}
+		if !exit.Success() || printed != "0" {
+			t.Errorf("with %+v, the step %v and printed %q", room, exit, printed)
+		}
+	}
 }
 
 // A stop stands for thousands of busy threads, which would starve other tests too.

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,10 +11,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
@@ -131,33 +135,61 @@ func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
 		first           string
 		lowered         bool // as by a builder that may not take real-time priority
 	}{
-		"guarded":   {guarded, 2, 400, "", false},
-		"unguarded": {unguarded, 2, 400, "", false},
-		"sessions":  {guarded, 2, 150, "setsid", false},
-		"lowered":   {unguarded, 2, 400, "", true},
+		"guarded":            {guarded, 2, 400, "", false},
+		"unguarded":          {unguarded, 2, 400, "", false},
+		"sessions":           {guarded, 2, 150, "setsid", false},
+		"guarded, lowered":   {guarded, 2, 400, "", true},
+		"unguarded, lowered": {unguarded, 2, 400, "", true},
+		"sessions, lowered":  {guarded, 1, 150, "setsid", true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := c.mode.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
-			if r.rooms.realTime = r.rooms.realTime && !c.lowered; !r.rooms.realTime {
-				outweighOtherPrograms(t)
-			}
-			var steps sync.WaitGroup
-			var outrun atomic.Bool
-			for i := range c.steps {
-				steps.Go(func() {
-					attempt, err := r.try(shell(fmt.Sprintf(script, c.children, c.first, unix.SYS_SYSINFO, i), "out"))
-					if err != nil && attempt.way.outrun {
-						outrun.Store(true)
-					} else if err != nil {
-						t.Error(err)
-					}
-				})
-			}
-			if steps.Wait(); outrun.Load() {
-				t.Skip("another program has kept the processor busy")
+			var outrun atomic.Pointer[error]
+			before := timeOfOtherPrograms(t)
+			t.Run("steps", func(t *testing.T) { // whose end reaps all of its processes
+				r := c.mode.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
+				if r.rooms.realTime = r.rooms.realTime && !c.lowered; !r.rooms.realTime && c.first == "" {
+					outweighOtherPrograms(t) // which would outweigh the step's own sessions too
+				}
+				var steps sync.WaitGroup
+				for i := range c.steps {
+					steps.Go(func() {
+						attempt, err := r.try(shell(fmt.Sprintf(script, c.children, c.first, unix.SYS_SYSINFO, i), "out"))
+						if err != nil && attempt.way.outrun {
+							outrun.Store(&err)
+						} else if err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				steps.Wait()
+			})
+			// Only another program may outrun a lowered step, and to void its run takes about that much.
+			if err, others := outrun.Load(), timeOfOtherPrograms(t)-before; err != nil && others < waits.Limit*9/10 {
+				t.Errorf("other programs ran for only %v, but %v", others, *err)
+			} else if err != nil {
+				t.Skipf("other programs have kept the processor busy for %v", others)
 			}
 		})
 	}
+}
+
+// timeOfOtherPrograms rises with the time that this process's only processor gives to anything but this process and
+// the descendants that have been reaped.
+func timeOfOtherPrograms(t *testing.T) (busy time.Duration) {
+	var allowed unix.CPUSet
+	var own, reaped unix.Rusage
+	proc, procErr := procfs.NewDefaultFS()
+	stat, err := proc.Stat()
+	if err = errors.Join(procErr, err, unix.SchedGetaffinity(0, &allowed),
+		unix.Getrusage(unix.RUSAGE_SELF, &own), unix.Getrusage(unix.RUSAGE_CHILDREN, &reaped)); err != nil {
+		t.Fatal(err)
+	}
+	for number, cpu := range stat.CPU {
+		if allowed.IsSet(int(number)) {
+			busy = time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal) * float64(time.Second))
+		}
+	}
+	return busy - time.Duration(own.Utime.Nano()+own.Stime.Nano()+reaped.Utime.Nano()+reaped.Stime.Nano())
 }
 
 // outweighOtherPrograms gives the test's own session, with its builder and its steps alike, most of their processor.
