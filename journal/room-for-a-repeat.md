@@ -51,7 +51,7 @@ Single runs on one core of a loaded machine. Each has two steps:
 | 150 busy sessions | see above, with one step | not run | 4 runs, 17 to 21 s |
 | 70 compilers under `setsid` | no end in 200 s | 10 runs, about 2 minutes, as an unguarded builder | 4 runs, about a minute |
 
-The test keeps a case for lowering. Since that cannot protect a builder from other programs, the test gives its own session, with builder and steps alike, nine times the usual weight.
+The test runs each load with real-time priority and with lowering. Since lowering cannot protect a builder from other programs, the test gives its own session, with builder and steps alike, nine times the usual weight. It does not where the step has sessions of its own, which that would outweigh too. An outrun step is excused only if the kernel's counts show that other programs ran.
 
 ## What is left
 

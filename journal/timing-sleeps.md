@@ -21,6 +21,21 @@ With both changes, the burst with 2,048 slots had no void run. That is one run. 
 
 **Tests.** `TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap` fails without the bound. `TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther` and `TestManyShortWaitsForABuilderAddUp` fail if the sum is taken for zero.
 
+## The lock of the machine's mounts
+
+Sixteen runs of that Day's base build were void for their files. Five builders of 32 slots were then put on two cores, of which a real-time loop took 30%, and built a cold project. The supervisor printed the kernel's stack of each blocked thread that it saw while the file server was late.
+
+| the thread waited for | looks |
+| --- | --- |
+| the machine's lock of mounts, to read `/proc/self/mountinfo` | 317 |
+| that lock, in a new cell's init, before any step | 36 |
+| the file server | 5 |
+
+Every Go program reads that file as it starts. Cold builders make all their cells at once, with a dozen mounts each, and are late with their pulses for the same reason. So these steps were probably blamed for a server that they had never asked. None waited long enough here to be void.
+
+The sum now leaves out a sleep that no kill can end, in a `read` of a file of `/proc`. Such a call can wait for a server only through a fault on a mapped file, and a kill can end that. Names of the kernel's functions would have told more exactly, but they differ between kernels, and would not have mended the sum.
+`TestAWaitForTheMachinesMountsIsNoWaitForTheBuilder` fails without it.
+
 ## Waits that are cut short
 
 The sum alone gave [a wrong result](bugs/brief-time-limits.md): `timeout 0.5 cat input` sleeps for half a second, however long its builder is paused.

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"fmt"
+	"math"
 	"os/exec"
 	"runtime"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func TestTheLastRunAfterHoldUpsLeavesItsBuilderAProcessor(t *testing.T) {
@@ -146,6 +148,33 @@ func parentOf(pid int) (parent int) {
 }
 
 func TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap(t *testing.T) {
+	isNotHeldUpByAGap(t, `exec perl -e '$SIG{WINCH} = sub { exit 1 };
+		warn "ready\n"; select undef, undef, undef, 0.01 while 1'`)
+}
+
+// Three processes read their mounts until each has slept for half a second, while the test keeps the lock busy.
+func TestAWaitForTheMachinesMountsIsNoWaitForTheBuilder(t *testing.T) {
+	testkit.Need(t, "unshare")
+	const doubling = `mount -t tmpfs none $0; for i in 1 2 3 4 5 6 7 8 9 10; do mkdir $0/$i; mount -R $0 $0/$i; done`
+	dir := t.TempDir()
+	var mounting sync.WaitGroup
+	t.Cleanup(mounting.Wait)
+	mounting.Go(func() {
+		for t.Context().Err() == nil {
+			if time.Sleep(10 * time.Millisecond); process("reader") != math.MaxInt32 {
+				_ = exec.Command("unshare", "-m", "sh", "-ec", doubling+"; for i in 1 2 3 4; do unshare -m true; done", dir).Run()
+			}
+		}
+	})
+	isNotHeldUpByAGap(t, `exec perl -e 'sub text { open my $file, "/proc/" . shift; sysread $file, $text, 4096; $text }
+		sub asleep { ($ran, $queued) = split " ", text "self/schedstat"; text("uptime") - ($ran + $queued) / 1e9 }
+		fork or do { $0 = "reader"; $end = 0.5 + asleep; text "self/mountinfo" while asleep() < $end && time < $^T + 20; exit }
+		for 1..3; 1 while wait > 0; $SIG{WINCH} = sub { exit 1 };
+		warn "ready\n"; select undef, undef, undef, 0.01 while 1'`)
+}
+
+// isNotHeldUpByAGap takes a script whose perl prints when it is ready, and ends at SIGWINCH.
+func isNotHeldUpByAGap(t *testing.T, script string) {
 	r := guarded.newRig(t, 1<<30)
 	isHeldUp := func(meanwhile func(step int)) (held bool) {
 		var first sync.Once
@@ -155,8 +184,7 @@ func TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap(t *testing.T) {
 			_ = syscall.Kill(step, syscall.SIGWINCH)
 		}
 		hooks := Hooks{HeldUp: func() { held = true }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
-		_, _ = r.tryWith(hooks, shell(`exec perl -e '$SIG{WINCH} = sub { exit 1 };
-			warn "ready\n"; select undef, undef, undef, 0.01 while 1'`, "out"))
+		_, _ = r.tryWith(hooks, shell(script, "out"))
 		return held
 	}
 	anotherAsks := func(step int) {

@@ -142,6 +142,14 @@ func (l Layout) ToNamespace() code {
 		Read(Task, Task, l.Numbers+l.Namespace, asm.DWord), Read(Task, Task, l.Inode, asm.Word))
 }
 
+// FileOf leaves in R0 the struct file of one of Task's descriptors, or zero if that is closed.
+// It takes an instruction that loads the descriptor into R1.
+func (l Layout) FileOf(descriptor asm.Instruction) code {
+	follow := func(offset int32) code { return Read(asm.R0, asm.R0, offset, asm.DWord) }
+	return slices.Concat(Read(asm.R0, Task, l.Files, asm.DWord), follow(l.FileTable), follow(l.Descriptors),
+		code{descriptor, asm.Mul.Imm(asm.R1, 8), asm.Add.Reg(asm.R0, asm.R1)}, follow(0))
+}
+
 // Argument loads one of the tracepoint's.
 func Argument(into asm.Register, index int16) asm.Instruction {
 	return asm.LoadMem(into, Arguments, 8*index, asm.DWord)

@@ -15,6 +15,8 @@ type layout struct{ bpf.Layout }
 
 type code = asm.Instructions
 
+const resultAt, firstArgumentAt, numberAt = 80, 112, 120 // in x86-64's struct pt_regs
+
 // programs returns the code for each tracepoint.
 func (l layout) programs(table *ebpf.Map) map[string]code {
 	const taskTraced = 8
@@ -73,7 +75,6 @@ func fromAProcess() code {
 
 // failsSysinfo ends the program unless a signal has interrupted that call, and its handler does not restart it.
 func failsSysinfo() code {
-	const resultAt, numberAt = 80, 120 // in x86-64's struct pt_regs
 	const handlerAt, flagsAt = 0, 8
 	const restartIfAsked, ignore, restart = -512, 1, 0x10000000 // -ERESTARTSYS, SIG_IGN and SA_RESTART
 	return slices.Concat(

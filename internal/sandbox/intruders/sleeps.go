@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	uninterruptible = 2 // TASK_UNINTERRUPTIBLE, which a sleep that only a kill can end has too
+	uninterruptible = 2     // TASK_UNINTERRUPTIBLE, which a sleep that only a kill can end has too
+	killable        = 0x100 // TASK_WAKEKILL
 	timedThreads    = 256
 )
 
@@ -53,11 +54,31 @@ func (s *sleeps) total() time.Duration {
 func (l layout) fallsAsleep(table *ebpf.Map) code {
 	return slices.Concat(
 		code{bpf.Argument(asm.R0, 3), asm.And.Imm(asm.R0, uninterruptible), asm.JEq.Imm(asm.R0, 0, "awake")},
-		code{bpf.Argument(bpf.Task, 1)}, l.FindRow(table), toSlot("untimed"), code{
+		code{bpf.Argument(bpf.Task, 1)}, l.FindRow(table), toSlot("untimed"),
+		code{asm.Mov.Imm(asm.R0, 0), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord)}, // see total
+		l.unlessLockedOutOfProc(), code{
 			asm.FnKtimeGetNs.Call(), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord), asm.Ja.Label("end"),
 			asm.StoreImm(bpf.Row, untimedAt, 1, asm.Word).WithSymbol("untimed"), asm.Ja.Label("end"),
 			asm.Mov.Imm(asm.R0, 0).WithSymbol("awake"),
 		})
+}
+
+// unlessLockedOutOfProc ends the program if the running task waits for a lock in order to read a file of /proc.
+// Every Go program reads its mounts there, and so queues behind all of the machine's mounting. Such a read can wait for
+// a server only through a fault on a mapped file, and a kill can end that wait.
+func (l layout) unlessLockedOutOfProc() code {
+	const descriptor = bpf.Key - 8 // on the stack
+	follow := func(offset int32) code { return bpf.Read(asm.R0, asm.R0, offset, asm.DWord) }
+	return slices.Concat(code{
+		bpf.Argument(asm.R0, 3), asm.JSet.Imm(asm.R0, killable, "counts"),
+		asm.FnGetCurrentTaskBtf.Call(), asm.Mov.Reg(asm.R1, asm.R0), asm.FnTaskPtRegs.Call(),
+		asm.LoadMem(asm.R1, asm.R0, firstArgumentAt, asm.DWord), asm.StoreMem(asm.RFP, descriptor, asm.R1, asm.DWord),
+		asm.LoadMem(asm.R1, asm.R0, numberAt, asm.DWord),
+		asm.JEq.Imm(asm.R1, unix.SYS_READ, "reads"), asm.JNE.Imm(asm.R1, unix.SYS_PREAD64, "counts"),
+		bpf.Argument(bpf.Task, 1).WithSymbol("reads"),
+	}, l.FileOf(asm.LoadMem(asm.R1, asm.RFP, descriptor, asm.Word)),
+		follow(l.FileInode), follow(l.Superblock), follow(l.Magic),
+		code{asm.JEq.Imm(asm.R0, unix.PROC_SUPER_MAGIC, "end"), asm.Mov.Imm(asm.R0, 0).WithSymbol("counts")})
 }
 
 // wakes is for sched_waking.

@@ -184,12 +184,7 @@ func inodeOf(l bpf.Layout, argument int32) code {
 
 // fileOf is inodeOf for the struct file.
 func fileOf(l bpf.Layout, argument int32) code {
-	follow := func(offset int32) code { return bpf.Read(asm.R0, asm.R0, offset, asm.DWord) }
-	return slices.Concat(bpf.Read(asm.R0, bpf.Task, l.Files, asm.DWord), follow(l.FileTable), follow(l.Descriptors),
-		code{
-			asm.LoadMem(asm.R1, registers, int16(argument), asm.Word), asm.Mul.Imm(asm.R1, 8),
-			asm.Add.Reg(asm.R0, asm.R1),
-		}, follow(0))
+	return l.FileOf(asm.LoadMem(asm.R1, registers, int16(argument), asm.Word))
 }
 
 // keyOf readies the first two arguments of a call on the table of refusals.
