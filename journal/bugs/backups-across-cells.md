@@ -15,3 +15,5 @@ Found by a fault scenario, which counts every run.
 **Cost.** With several cells, a backup and the rest of a slow builder come up to a second later.
 
 **Rejected.** Letting the lender refuse a backup while the command is as late there. That needs no new message, but one lender is not half of the farm, and the votes would still rest a sound builder.
+
+**What remains.** A command that is not spread fills its home cell before it borrows. While it is late on one builder and runs on no other, nothing tells it from a slow builder, so it gets backups until those are late too. In the staged run that was 7 and 13 steps. The promise allows that, since the likes were quick wherever they have run.
