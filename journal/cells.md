@@ -120,11 +120,8 @@ Done: see [Owners beside the shards](owners.md). Still open:
 1. Measure on a quiet farm what eight cells carry against one, and how long a division holds up steps. The 125 builders of a cell and the rule for the number of schedulers are estimates until then.
 2. The leader decodes each fact of a cell on another scheduler, adds the times, and encodes it again. A cell could send finished bytes.
 3. A division ends every cell's epoch, also where only one command is spread. Ending only the cells whose routes change would shorten the pause.
-4. These still look at one cell alone:
-   - Guesses borrow no builder, and `LinkIsAtFault` compares a builder only with those of its cell.
-   - The part of the slots that a lower priority keeps is at least one in each cell.
-   - Two drains at the same moment, in two cells, may each take the other's builder to remain.
-5. `logs -f` says that a step is on no builder while the farm is divided anew.
+4. [Guesses borrow no builder](bugs/guesses-stay-in-their-cell.md), and [shares are rough in cells of one or two slots](bugs/shares-of-tiny-cells.md).
+5. The part of the slots that a lower priority keeps is at least one in each cell. That is meant: priorities are exact within a cell, and a cell that kept none could starve the batch steps that belong to it.
 6. A builder that loses only large packets on the way to its cell's host is not relayed through the leader.
 
 ### C. Pay for a rebuild once

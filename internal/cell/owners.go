@@ -122,10 +122,15 @@ func (c *Cell) dropDeserted() {
 
 // answer comes after the dispatcher's Flush, so that the replies agree with the deliveries that they go with.
 func (c *Cell) answer(o *Owner) {
-	for _, question := range o.questions {
-		o.reply(question.Serial, c.Inspect(question.Body))
-	}
-	if o.questions = nil; o.answers != nil {
+	o.questions = slices.DeleteFunc(o.questions, func(question message.Numbered[message.BuildQuestion]) bool {
+		reply := c.Inspect(question.Body)
+		if question.Body.Topic == message.Location && reply.Lease == nil && c.mayYetLocate(question.Body.Build) {
+			return false
+		}
+		o.reply(question.Serial, reply)
+		return true
+	})
+	if o.answers != nil {
 		o.answers.Applied = c.applied
 		o.stream.Send(o.answers)
 		o.answers = nil

@@ -17,6 +17,10 @@ import (
 // excerptWait is how long a builder has to say what a step has printed.
 const excerptWait = 2 * time.Second
 
+// takeoverWait is how long a new epoch may keep a question about where a step runs. It is as long as the epoch waits
+// for the other cells.
+const takeoverWait = 10 * time.Second
+
 // An excerptQuestion waits for a builder's answer.
 type excerptQuestion struct {
 	builder string
@@ -58,6 +62,12 @@ func (c *Cell) Inspect(question message.BuildQuestion) (reply message.BuildReply
 	default:
 	}
 	return reply
+}
+
+// mayYetLocate reports whether a step that the epoch has not found on a builder may be running all the same.
+func (c *Cell) mayYetLocate(id string) bool {
+	b := c.builds.byID[id]
+	return b != nil && c.now < takeoverWait && (b.unheard || !c.dispatcher.Ready())
 }
 
 func (c *Cell) hearExcerpts(builder string, excerpts []*wire.LogExcerpt) {

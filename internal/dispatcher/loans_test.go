@@ -63,16 +63,17 @@ type regionBuild struct {
 
 // A hand is a builder.
 type hand struct {
-	name       string
-	slots      int
-	cell       *regionCell
-	table      *leases.Table
-	dead       bool
-	awayUntil  time.Duration // it opens no stream before
-	measure    int32         // the padding that it has been asked for
-	connection fleet.Connection
-	up, down   *pipe // nil between streams
-	running    map[leases.Name]*handRun
+	name        string
+	slots       int
+	cell        *regionCell
+	table       *leases.Table
+	dead        bool
+	slowUploads bool
+	awayUntil   time.Duration // it opens no stream before
+	measure     int32         // the padding that it has been asked for
+	connection  fleet.Connection
+	up, down    *pipe // nil between streams
+	running     map[leases.Name]*handRun
 }
 
 type handRun struct {
@@ -261,6 +262,9 @@ func (r *region) work(h *hand) {
 	}
 	if h.up != nil {
 		said := proto.CloneOf(h.table.Next())
+		if h.slowUploads {
+			said.State.Impairment, said.State.SlowUploads, said.State.Traffic = "slow", true, 1<<16
+		}
 		said.Padding, h.measure = make([]byte, h.measure), 0
 		h.up.send(func() { h.cell.Receive(h.connection, said) })
 		return

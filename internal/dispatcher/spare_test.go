@@ -2,12 +2,14 @@ package dispatcher_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -147,5 +149,73 @@ func TestWhySaysOfWhichCellItCountsTheSlots(t *testing.T) {
 	}
 	if all := strings.Join(said, "\n"); !strings.Contains(all, "in cell 2 of 2, all 2 slots are busy") {
 		t.Errorf("it says %q", all)
+	}
+}
+
+func TestAStepIsTakenFromAFullUplinkOnceAnotherCellsIsMeasuredToBeQuicker(t *testing.T) {
+	r := newRegion(t, 0, []int{1}, []int{1})
+	r.lasting("")
+	r.submit(r.cells[0], "build", "ada", wire.Normal, wide("step", 1))
+	r.pass(time.Second)
+	r.hands[0].slowUploads = true
+	r.pass(2 * time.Second)
+	r.wantStarts("step on builder-0", "step on builder-1")
+}
+
+func TestGuessedStepsUseTheSpareSlotsOfOtherCells(t *testing.T) {
+	testkit.KnownBug(t, "guesses-stay-in-their-cell", "2 guessed steps run")
+	r := newRegion(t, 0, []int{2}, []int{2})
+	r.lasting("")
+	guessed := stepsNamed("guessed", 4)
+	for i := range guessed {
+		guessed[i] = r.homed(guessed[i], r.cells[0])
+	}
+	r.cells[0].NewGuess("ada", func([]*step.Answer) {}).Want(guessed)
+	if r.pass(time.Second); r.runningWith("guessed") != 4 {
+		t.Errorf("%d guessed steps run on 4 spare slots", r.runningWith("guessed"))
+	}
+}
+
+// worstShare gives each user steps of one cell, and returns by what part of a fair share any is furthest from one,
+// in any 10 s.
+func (r *region) worstShare(homes ...int) (worst float64) {
+	const window = int(10 * time.Second / tick)
+	r.takes = func(string) time.Duration { return 2*time.Second + tick*time.Duration(r.random.IntN(2)) }
+	for user, home := range homes {
+		name := fmt.Sprint("u", user)
+		r.submit(r.cells[home], name, name, wire.Normal, stepsNamed(name+"-", 400)...)
+	}
+	r.pass(5 * time.Second)
+	held := make([][]int, 3*window) // by tick, and then by user
+	for i := range held {
+		r.pass(tick)
+		for user := range homes {
+			held[i] = append(held[i], r.runningWith(fmt.Sprint("u", user)))
+		}
+	}
+	for from := range 2 * window {
+		sums, all := make([]int, len(homes)), 0
+		for _, each := range held[from : from+window] {
+			for user, slots := range each {
+				sums[user], all = sums[user]+slots, all+slots
+			}
+		}
+		for _, own := range sums {
+			worst = max(worst, math.Abs(float64(own*len(homes))/float64(all)-1))
+		}
+	}
+	return worst
+}
+
+func TestThreeUsersShareThreeCellsWithinATenth(t *testing.T) {
+	for _, slots := range []int{1, 4, 8} {
+		t.Run(fmt.Sprint(slots), func(t *testing.T) {
+			if slots == 1 {
+				testkit.KnownBug(t, "shares-of-tiny-cells", "of a share away")
+			}
+			if worst := newRegion(t, 0, []int{slots}, []int{slots}, []int{slots}).worstShare(0, 0, 1); worst > 0.1 {
+				t.Errorf("a user is %.2f of a share away from one", worst)
+			}
+		})
 	}
 }

@@ -45,6 +45,7 @@ type cells struct {
 	all       []*cell
 	revision  uint64 // of the Map
 	inquiries []*inquiry
+	changes   []*inquiry // of builders; only the first is under way
 
 	mu        sync.Mutex
 	recording map[message.Epoch]bool // the loop changes it under the lock
@@ -237,7 +238,34 @@ type inquiry struct {
 
 // AskCells replies, with what the cells say together, once each has answered a question in some epoch.
 func (l *Leader) AskCells(question message.FarmQuestion, reply func(message.FarmReply)) {
-	asked := &inquiry{question, reply}
+	if asked := (&inquiry{question, reply}); question.Topic != message.Change {
+		l.beginInquiry(asked)
+	} else if l.cells.changes = append(l.cells.changes, asked); len(l.cells.changes) == 1 {
+		l.changeBuilder()
+	}
+}
+
+// changeBuilder begins the first change that waits. The next begins once the ledger has this one, so that two cells
+// cannot each drain a builder in the belief that the other's remains.
+func (l *Leader) changeBuilder() {
+	asked := l.cells.changes[0]
+	wasDrained := l.config.Ledger.Builder(asked.question.Change.GetName()).GetDraining() // the admin asks until it is idle
+	next := func() {
+		if l.cells.changes = l.cells.changes[1:]; len(l.cells.changes) > 0 {
+			l.changeBuilder()
+		}
+	}
+	l.beginInquiry(&inquiry{asked.question, func(reply message.FarmReply) {
+		asked.reply(reply)
+		if len(l.cells.all) == 1 || wasDrained {
+			next()
+		} else {
+			l.await(&wire.Fact{}, next) // the cell's fact came before its reply
+		}
+	}})
+}
+
+func (l *Leader) beginInquiry(asked *inquiry) {
 	l.cells.inquiries = append(l.cells.inquiries, asked)
 	l.inquire(asked)
 }

@@ -33,10 +33,11 @@ type Stream interface {
 
 // An Owner belongs to one loop, which calls Flush after each batch of other calls.
 type Owner struct {
-	config  Config
-	now     time.Duration // since it began, in ticks
-	applied uint64        // the index of the last fact that its loop has acted on
-	cells   []cell
+	divisions uint64 // counts the calls of Reroute
+	config    Config
+	now       time.Duration // since it began, in ticks
+	applied   uint64        // the index of the last fact that its loop has acted on
+	cells     []cell
 
 	builds      map[string]*Build
 	recorded    int                         // wants in the recordings of unfinished builds
@@ -164,16 +165,19 @@ func (c *cell) outbox() *message.Requests {
 	return c.requests
 }
 
-// Ask puts a question to every cell, and replies with what they say together.
+// Ask puts a question to every cell, and replies with what they say together. If the farm is divided anew meanwhile,
+// it asks the new cells.
 func (o *Owner) Ask(question message.BuildQuestion, reply func(message.BuildReply)) {
 	var sum message.BuildReply
-	left := len(o.cells)
+	left, divisions := len(o.cells), o.divisions
 	for i := range o.cells {
 		o.cells[i].questions.Ask(question, func(part message.BuildReply) {
-			if sum.Add(part); left == 1 {
+			sum.Add(part)
+			if left--; left == 0 && divisions != o.divisions {
+				o.Ask(question, reply)
+			} else if left == 0 {
 				reply(sum)
 			}
-			left--
 		})
 	}
 }

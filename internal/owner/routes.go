@@ -3,7 +3,7 @@ package owner
 import "github.com/quarrylabs/quarry/internal/cell/route"
 
 // Reroute takes another division of the farm, which ends the streams to all cells. Connect must follow for each cell of
-// the new one. A question that is open gets nothing from a cell that has gone, or from one that has come.
+// the new one.
 func (o *Owner) Reroute(routes route.Table) {
 	for number := range o.cells {
 		o.Disconnect(number)
@@ -11,6 +11,7 @@ func (o *Owner) Reroute(routes route.Table) {
 	cells := make([]cell, routes.Cells())
 	gone := o.cells[copy(cells, o.cells):]
 	o.cells, o.config.Routes, o.groupCells = cells, routes, nil
+	o.divisions++
 	for _, b := range o.builds {
 		b.inCells = nil
 	}

@@ -1392,6 +1392,8 @@ type BuilderGroup struct {
 	Unsettling    bool                   `protobuf:"varint,14,opt,name=unsettling,proto3" json:"unsettling,omitempty"`
 	Rereading     bool                   `protobuf:"varint,15,opt,name=rereading,proto3" json:"rereading,omitempty"`
 	Finishing     bool                   `protobuf:"varint,16,opt,name=finishing,proto3" json:"finishing,omitempty"`
+	SlowTraffic   int64                  `protobuf:"varint,17,opt,name=slow_traffic,json=slowTraffic,proto3" json:"slow_traffic,omitempty"`
+	MeasuredRate  int64                  `protobuf:"varint,18,opt,name=measured_rate,json=measuredRate,proto3" json:"measured_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,6 +1538,20 @@ func (x *BuilderGroup) GetFinishing() bool {
 		return x.Finishing
 	}
 	return false
+}
+
+func (x *BuilderGroup) GetSlowTraffic() int64 {
+	if x != nil {
+		return x.SlowTraffic
+	}
+	return 0
+}
+
+func (x *BuilderGroup) GetMeasuredRate() int64 {
+	if x != nil {
+		return x.MeasuredRate
+	}
+	return 0
 }
 
 type SystemChange struct {
@@ -2224,7 +2240,7 @@ const file_hosting_proto_rawDesc = "" +
 	"\n" +
 	"CellCensus\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.quarry.v1.BuilderGroupR\x06groups\x121\n" +
-	"\achanges\x18\x02 \x03(\v2\x17.quarry.v1.SystemChangeR\achanges\"\xb2\x03\n" +
+	"\achanges\x18\x02 \x03(\v2\x17.quarry.v1.SystemChangeR\achanges\"\xfa\x03\n" +
 	"\fBuilderGroup\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -2244,7 +2260,9 @@ const file_hosting_proto_rawDesc = "" +
 	"unsettling\x18\x0e \x01(\bR\n" +
 	"unsettling\x12\x1c\n" +
 	"\trereading\x18\x0f \x01(\bR\trereading\x12\x1c\n" +
-	"\tfinishing\x18\x10 \x01(\bR\tfinishing\"`\n" +
+	"\tfinishing\x18\x10 \x01(\bR\tfinishing\x12!\n" +
+	"\fslow_traffic\x18\x11 \x01(\x03R\vslowTraffic\x12#\n" +
+	"\rmeasured_rate\x18\x12 \x01(\x03R\fmeasuredRate\"`\n" +
 	"\fSystemChange\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12 \n" +
 	"\vdescription\x18\x02 \x01(\fR\vdescription\x12\x12\n" +

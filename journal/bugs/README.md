@@ -639,6 +639,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Some cached values passed for the user's choices](values-that-pass-for-choices.md) | refused if the clock, an earlier run or a removed file can have left them |
 | [A project's own `test` target passes without a test](own-test-target-without-tests.md) | fixed |
 | [A mark hid an edit of a source that another rule names](mark-hides-another-rule.md) | fixed |
+| [In cells of one or two slots, shares miss the tenth](shares-of-tiny-cells.md) | open |
+| [Guessed steps use only the spare slots of their own cell](guesses-stay-in-their-cell.md) | open |
 | [With several cells, a step failed for memory that another builder had](memory-across-cells.md) | fixed |
 | [One build tries the URLs of only one fetch of a file](two-lists-in-one-build.md) | fixed |
 | [A Go source that is a link out of the project](go-link-out-of-the-project.md) | refused by name |

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
@@ -156,5 +158,55 @@ func TestACommandThatFillsItsCellIsSpread(t *testing.T) {
 		c.expect(c.order(fan("second", c.workload.steady, 150), false), succeeded)
 		loans = c.checker.tally[tallyLoans] - loans
 		c.demand(loans < 150/3, "%d of 150 steps have still borrowed a builder", loans)
+	})
+}
+
+// That is what a reader of the step's log asks.
+func TestARunningStepIsFoundOnItsBuilderThroughoutDivisions(t *testing.T) {
+	t.Parallel()
+	playCells(t, 3, threeBuilders, func(c *cluster) {
+		orders, _ := c.busyCells(30 * time.Second)
+		term, asked, found := c.leader().life.term, 0, 0
+		for _, cells := range []int{1, 3, 2} {
+			term.post(func() { term.leader.SetCells(cells) })
+			for range 200 {
+				for _, f := range c.fates() {
+					question := message.BuildQuestion{Build: f.lease.GetOrigin().GetBuild(), Topic: message.Location, Step: f.id()}
+					asked++
+					term.post(func() {
+						term.leader.Owner.Ask(question, func(reply message.BuildReply) { found += min(len(reply.Builder), 1) })
+					})
+				}
+				c.wait(2 * time.Millisecond)
+			}
+			c.wait(3 * time.Second)
+		}
+		c.demand(found == asked, "the step was found %d times of %d", found, asked)
+		c.expectAll(orders)
+	})
+}
+
+func TestOfTwoLastBuildersThatAreDrainedAtOnceInTwoCellsOneStays(t *testing.T) {
+	t.Parallel()
+	two := threeBuilders
+	two.builders = 2
+	playCells(t, 2, two, func(c *cluster) {
+		const rounds = 10 // an admin undoes each drain in between
+		c.wait(time.Second)
+		term, refused := c.leader().life.term, 0
+		for range rounds {
+			for _, b := range c.builders {
+				request := &wire.ChangeRequest{Name: b.Name, Action: wire.ChangeRequest_ACTION_DRAIN}
+				term.post(func() {
+					term.leader.AskCells(message.FarmQuestion{Topic: message.Change, Change: request}, func(reply message.FarmReply) {
+						if reply.Change.Last {
+							refused++
+						}
+					})
+				})
+			}
+			c.wait(time.Second)
+		}
+		c.demand(refused == rounds, "%d drains of %d pairs were refused", refused, rounds)
 	})
 }

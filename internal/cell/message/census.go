@@ -34,6 +34,10 @@ type BuilderKind struct {
 	Unsettling bool // it has lately begun to read its system
 	Rereading  bool // it will work once it has read that
 	Finishing  bool // it takes no work only because it will exit after its present steps
+
+	// Both are in bytes a second, and mostly 0. While a builder's uploads are slow, the other cells measure a link to
+	// compare with.
+	SlowTraffic, MeasuredRate int64
 }
 
 // A SystemChange is the latest change to the system of one of a platform's builders.

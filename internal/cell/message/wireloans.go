@@ -148,6 +148,7 @@ func fromGroup(g BuilderGroup) *wire.BuilderGroup {
 		Working: g.Working, Impaired: g.Impaired, Suspect: g.Suspect, Starved: g.Starved, Outlier: g.Outlier,
 		Sidelined: g.Sidelined, Slowness: int32(g.Slowness),
 		Unsettling: g.Unsettling, Rereading: g.Rereading, Finishing: g.Finishing,
+		SlowTraffic: g.SlowTraffic, MeasuredRate: g.MeasuredRate,
 	}
 }
 
@@ -158,6 +159,7 @@ func toGroup(g *wire.BuilderGroup) BuilderGroup {
 		Working: g.GetWorking(), Impaired: g.GetImpaired(), Suspect: g.GetSuspect(), Starved: g.GetStarved(),
 		Outlier: g.GetOutlier(), Sidelined: g.GetSidelined(), Slowness: int8(g.GetSlowness()),
 		Unsettling: g.GetUnsettling(), Rereading: g.GetRereading(), Finishing: g.GetFinishing(),
+		SlowTraffic: g.GetSlowTraffic(), MeasuredRate: g.GetMeasuredRate(),
 	}}
 }
 

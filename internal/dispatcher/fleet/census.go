@@ -56,6 +56,7 @@ func (f *Fleet[B, P]) kindOf(b *Builder[B, P]) message.BuilderKind {
 		Outlier: b.punctuality.outlier, Slowness: int8(2 * math.Max(b.punctuality.slowness(), 0)),
 		Unsettling: reading && f.now-b.changed < settleWithin, Rereading: reading && b.willWork(),
 		Sidelined: b.Sidelined(), Finishing: f.isFinishing(b),
+		SlowTraffic: f.trafficToCompare(b), MeasuredRate: f.measuredRate(b),
 	}
 }
 

@@ -1,11 +1,24 @@
 package fleet
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
 
-// IsLast reports whether a known builder is the only working one of its platform.
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// IsLast reports whether a known builder is the only working one of its platform. Another cell's census may not yet
+// show a drain that the ledger has.
 func (f *Fleet[B, P]) IsLast(name string) bool {
 	b := f.builders[name]
-	return b.Pool != nil && b.platform.Slots() == b.Slots
+	if b.Pool == nil || slices.ContainsFunc(b.platform.Pools, func(p *Pool[B, P]) bool {
+		return len(p.Members) > 1 || len(p.Members) == 1 && p != b.Pool
+	}) {
+		return false
+	}
+	return b.platform.Slots() == b.Slots || !slices.ContainsFunc(f.recorded(), func(seen *wire.BuilderSeen) bool {
+		return int(seen.GetCell()) != f.cell && seen.GetPlatform() == b.platform.Name && seen.GetUp() && !seen.GetDraining()
+	})
 }
 
 // Moving reports whether a known builder is on its way to another cell. No change of it can be recorded meanwhile.

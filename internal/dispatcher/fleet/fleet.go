@@ -125,6 +125,7 @@ func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
 	f.spareStarved()
 	for _, p := range f.Staffed {
 		f.restStragglers(p, elapsed)
+		f.measureForOthers(p)
 	}
 	for _, b := range f.roster {
 		f.check(b, before/time.Second != f.now/time.Second)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -22,17 +23,20 @@ const (
 	// A measurement counts for measuredFor. The link then rests for restPerMeasure times what it took.
 	measuredFor    = 5 * time.Second
 	restPerMeasure = 10
+	// measureInterval is the least time between two measurements for one slow builder, since each loads a link.
+	measureInterval = time.Second
 	// An answer may be lost with its stream.
 	paddingPatience = 30 * time.Second
 )
 
 type link struct {
-	asked      time.Duration
-	rate       int64 // at least
-	countsTill time.Duration
-	restsUntil time.Duration
-	doubted    bool
-	triedOn    Connection // while it is doubted
+	asked          time.Duration
+	rate           int64 // at least
+	countsTill     time.Duration
+	restsUntil     time.Duration
+	unmatchedUntil time.Duration // it is slow, and its cell has no sound builder to compare it with
+	doubted        bool
+	triedOn        Connection // while it is doubted
 }
 
 func (f *Fleet[B, P]) hearPadding(b *Builder[B, P], bytes int) {
@@ -41,29 +45,68 @@ func (f *Fleet[B, P]) hearPadding(b *Builder[B, P], bytes int) {
 	l.rate, l.countsTill, l.restsUntil = int64(float64(bytes)/took.Seconds()), f.now+measuredFor, f.now+restPerMeasure*took
 }
 
+// measuredRate returns 0 unless b is sound, and its link has lately been measured.
+func (f *Fleet[B, P]) measuredRate(b *Builder[B, P]) int64 {
+	if l := &b.health.link; f.now < l.countsTill && !b.Shunned() {
+		return l.rate
+	}
+	return 0
+}
+
+// trafficToCompare returns 0 unless b needs a link of another cell to be measured.
+func (f *Fleet[B, P]) trafficToCompare(b *Builder[B, P]) int64 {
+	if f.now < b.health.link.unmatchedUntil {
+		return max(b.health.traffic, leastTraffic)
+	}
+	return 0
+}
+
 // LinkIsAtFault reports whether nothing moves on b's link, or another builder's is measured to be
-// much quicker. If it does not know, it has one measured.
+// much quicker. If it does not know, it has one measured: in another cell, if this one has no sound builder.
 func (f *Fleet[B, P]) LinkIsAtFault(b *Builder[B, P]) bool {
 	if b.health.cutOff && b.health.traffic < idleTraffic {
 		return true
 	}
-	traffic := max(b.health.traffic, leastTraffic)
-	var next *Builder[B, P]
-	for _, other := range f.Pool(b.platform.Name, b.image).Members {
-		l := &other.health.link
-		switch {
-		case other.Shunned():
-		case f.now < l.countsTill && l.rate >= quickerBy*traffic:
-			return true
-		case f.now >= l.restsUntil && (next == nil || other.Before(next)):
-			next = other
-		}
+	p, traffic := f.Pool(b.platform.Name, b.image), max(b.health.traffic, leastTraffic)
+	if f.hasQuickerLink(p, traffic) {
+		return true
 	}
-	if next != nil && f.now >= b.health.nextMeasure {
-		next.health.link.asked, next.health.link.restsUntil, b.health.nextMeasure = f.now, f.now+paddingPatience, f.now+time.Second
-		f.Outbox(next).Measure = int32(min(max(paddingSeconds*traffic, leastPadding), mostPadding))
+	if !slices.ContainsFunc(p.Members, func(other *Builder[B, P]) bool { return !other.Shunned() }) {
+		b.health.link.unmatchedUntil = f.now + measureInterval
+	} else if f.now >= b.health.nextMeasure && f.measureLink(p, traffic) {
+		b.health.nextMeasure = f.now + measureInterval
 	}
 	return false
+}
+
+func (f *Fleet[B, P]) hasQuickerLink(p *Pool[B, P], traffic int64) bool {
+	return slices.ContainsFunc(p.Members, func(b *Builder[B, P]) bool { return f.measuredRate(b) >= quickerBy*traffic }) ||
+		anyElsewhere(p.Elsewhere, func(g *Group) bool { return g.MeasuredRate >= quickerBy*traffic })
+}
+
+// measureLink asks the best of p's sound members for padding, and reports whether any was free to send it.
+func (f *Fleet[B, P]) measureLink(p *Pool[B, P], traffic int64) bool {
+	var next *Builder[B, P]
+	for _, b := range p.Members {
+		if !b.Shunned() && f.now >= b.health.link.restsUntil && (next == nil || b.Before(next)) {
+			next = b
+		}
+	}
+	if next != nil {
+		next.health.link.asked, next.health.link.restsUntil = f.now, f.now+paddingPatience
+		f.Outbox(next).Measure = int32(min(max(paddingSeconds*traffic, leastPadding), mostPadding))
+	}
+	return next != nil
+}
+
+// measureForOthers comes at each tick. It serves the other cells that have no sound builder to compare with.
+func (f *Fleet[B, P]) measureForOthers(p *Pool[B, P]) {
+	for _, g := range p.Platform.elsewhere {
+		if g.SlowTraffic > 0 && g.Image == p.Image && f.now >= p.nextMeasure && !f.hasQuickerLink(p, g.SlowTraffic) &&
+			f.measureLink(p, g.SlowTraffic) {
+			p.nextMeasure = f.now + measureInterval
+		}
+	}
 }
 
 // DoubtLink says that a lease has not reached b. Heartbeats and handshakes pass a link that drops large packets,

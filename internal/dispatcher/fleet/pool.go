@@ -25,8 +25,9 @@ type Pool[B, P any] struct {
 	// LastResorts are the outliers that stay because some step fits no other builder. They rest, but for such steps.
 	LastResorts []*Builder[B, P]
 
-	slowness float64       // see stragglers.go
-	overload time.Duration // for how much longer it counts as Overloaded
+	slowness    float64       // see stragglers.go
+	nextMeasure time.Duration // of a member's link, for another cell
+	overload    time.Duration // for how much longer it counts as Overloaded
 
 	staffed bool
 	sizes   map[Size]int // the number of members of each
