@@ -43,10 +43,13 @@ func (l *Leader) noteWorkload() {
 // IsBusy reports whether the leader has lately had so many facts to order that it should evaluate nothing.
 func (l *Leader) IsBusy() bool { return l.now < l.workload.busyUntil }
 
-// isSpared reports whether an evaluator is that of a busy leader, and there is another that can take builds.
+// hasOtherJob reports whether every step of the farm may have to wait for the evaluator's scheduler.
+func (l *Leader) hasOtherJob(e *Evaluator) bool { return e.own || l.keepsToCells(e.name) }
+
+// isSpared reports whether an evaluator is busy with another job, and there is one without that can take builds.
 func (l *Leader) isSpared(e *Evaluator) bool {
-	return e.own && l.IsBusy() && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
-		return !other.own && other.serves() && l.isOnlyLate(other)
+	return l.IsBusy() && l.hasOtherJob(e) && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
+		return !other.own && (e.own || !l.hasOtherJob(other)) && other.serves() && l.isOnlyLate(other)
 	})
 }
 
@@ -94,10 +97,13 @@ func (l *Leader) reluctance(e *Evaluator) int {
 }
 
 // cost ranks evaluators. On a busy cluster the leader takes a build only when the others have a line, or are on probation.
+// A host of cells comes just before it.
 func (l *Leader) cost(e *Evaluator) int {
 	switch {
 	case e.probation > 0:
 		return 2*e.strain() + 5
+	case !e.own && l.keepsToCells(e.name):
+		return max(2*e.strain()+3, l.reluctance(e))
 	case !e.own:
 		return max(2*e.strain()+1, l.reluctance(e))
 	case len(l.builds) <= quietBuilds:

@@ -149,7 +149,7 @@ func (l *Leader) startEpoch(number int, post message.Post, lasting bool) {
 	c.Appointment = Appointment{
 		Post: post, Cell: number, Routes: cs.routes, Lasting: lasting, Term: l.config.Term, Index: l.applied,
 	}
-	c.watch, c.mapped = watch{heard: l.now, caughtUp: l.now}, 0
+	c.watch, c.mapped = watch{heard: l.now, caughtUp: l.now, gained: l.now}, 0
 	cs.setRecording(post.Epoch, true)
 	leaders, owners := cs.start(c.Appointment)
 	c.stream = leaders
@@ -225,6 +225,9 @@ func (l *Leader) HearCell(epoch message.Epoch, report *message.Report) {
 	}
 	c := l.cells.all[number]
 	if c.heard = l.now; report.Summary != nil {
+		if report.Summary.Applied > c.summary.Applied {
+			c.gained = l.now
+		}
 		c.summary, c.spoken = *report.Summary, true
 	}
 	c.questions.Hear(report.Replies)

@@ -6,10 +6,15 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // This file chooses the scheduler of each cell, and replaces a cell whose host serves it badly. The only cell of a farm
 // stays with the leader, which saves a hop for each result. Several are dealt out among the schedulers that are well.
+//
+// A large group gives each scheduler one job: the leader orders facts, a third of the others host the cells, and the
+// rest evaluate. Evaluation comes in bursts that fill every processor, and needs a heap that takes seconds to collect.
+// Each hop of every build would wait for that in a cell on the same scheduler. See journal/jobs-of-schedulers.md.
 //
 // All who need a cell can reach the leader, if need be by a relay. So a cell that somebody cannot reach comes there.
 
@@ -24,8 +29,10 @@ const (
 	shortestBar, longestBar = 15 * time.Second, 8 * time.Minute
 	// rehostInterval is the least time between two moves that only even out the schedulers.
 	rehostInterval = 5 * time.Second
-	// With so many other schedulers to take them, the leader hosts no cell, and keeps its processors for the ledger.
-	enoughHosts = 4
+	// largeGroup is the fewest schedulers that leave two for each job, beside the leader.
+	largeGroup, fewestHosts = 5, 2
+	// In such a group one scheduler in hostsPart hosts cells, which is about their part of all the work.
+	hostsPart = 3
 )
 
 // hosting is what outlasts an epoch.
@@ -37,11 +44,12 @@ type hosting struct {
 
 // A watch is kept over one epoch.
 type watch struct {
-	heard time.Duration
+	heard time.Duration // its last report
 	// At caughtUp it had all the facts of the time before. The target is that of that moment.
 	caughtUp time.Duration
 	target   uint64
-	cutFor   time.Duration
+	gained   time.Duration // when it last told of more facts
+	cutFor   time.Duration // for which some peer, owner or the cache has been out of its reach
 }
 
 type bar struct{ until, length time.Duration }
@@ -58,16 +66,42 @@ func (l *Leader) isSilent(name string) bool {
 	return l.config.IsSilent != nil && l.config.IsSilent(name)
 }
 
+// isLargeGroup goes by the members, so that no scheduler changes its job because another is down.
+func (l *Leader) isLargeGroup() bool { return len(l.config.Caches.members().Schedulers) >= largeGroup }
+
+// hostsAmong returns the schedulers that should share the cells, given the others that may. It is never empty.
+func (l *Leader) hostsAmong(others []string) []string {
+	if !l.isLargeGroup() {
+		return append(others, l.config.Name) // last among equals
+	}
+	// Those that have cells keep the job. Voters get it first, since commits wait for them too.
+	members := l.config.Caches.members()
+	rank := func(name string) (rank int) {
+		if member := members.Find(trust.RoleScheduler, name); member != nil && member.State.Votes() {
+			rank = 1
+		}
+		return rank + 2*l.hostedBeside(-1, name)
+	}
+	slices.SortStableFunc(others, func(a, b string) int { return rank(b) - rank(a) })
+	if wanted := max(len(members.Schedulers)/hostsPart, fewestHosts); len(others) >= wanted {
+		return others[:wanted]
+	}
+	return append(others, l.config.Name)
+}
+
+// keepsToCells reports whether another scheduler should evaluate nothing, for the sake of its cells.
+func (l *Leader) keepsToCells(name string) bool {
+	return l.hostedBeside(-1, name) > 0 && l.isLargeGroup()
+}
+
 func (l *Leader) chooseHost(number int) string {
 	if l.config.HostFor != nil {
 		return l.config.HostFor(number)
 	}
-	hosts := slices.DeleteFunc(l.hosts(), l.isSilent) // such as the last leader, which has no cell yet
 	if len(l.cells.all) == 1 || l.now < l.cells.all[number].homeUntil {
 		return l.config.Name
-	} else if len(hosts) < enoughHosts {
-		hosts = append(hosts, l.config.Name) // last among equals
 	}
+	hosts := l.hostsAmong(slices.DeleteFunc(l.hosts(), l.isSilent)) // such as the last leader, which has no cell yet
 	return slices.MinFunc(hosts, func(a, b string) int { return l.hostedBeside(number, a) - l.hostedBeside(number, b) })
 }
 
@@ -131,7 +165,7 @@ func (l *Leader) checkHosts() {
 		switch {
 		case l.now-c.heard > hostPatience, l.now-c.heard >= pausePatience && l.isSilent(c.Host):
 			l.blameHost(number, "it is silent")
-		case l.now-c.caughtUp > hostPatience:
+		case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c):
 			l.blameHost(number, "its copy of the ledger lags")
 		case c.cutFor > cutPatience:
 			l.Recall(c.Epoch, shortestBar)
@@ -143,6 +177,12 @@ func (l *Leader) checkHosts() {
 	}
 }
 
+// lagsLikeAll reports whether a cell does get on under a busy leader, and would lag on any other follower too.
+func (l *Leader) lagsLikeAll(c *cell) bool {
+	keepsUp := func(e *Evaluator) bool { return !e.own && e.serves() && e.lag < hostPatience/2 }
+	return l.IsBusy() && l.now-c.gained <= hostPatience && !slices.ContainsFunc(l.evaluators, keepsUp)
+}
+
 // isHeard reports whether a scheduler speaks to the leader, and so may have the owner of some builds.
 func (l *Leader) isHeard(name string) bool {
 	e := l.evaluator(name)
@@ -151,10 +191,12 @@ func (l *Leader) isHeard(name string) bool {
 
 // rehost moves one cell, if its host should have none, or has two more than another.
 func (l *Leader) rehost() {
-	hosts := l.hosts()
+	if slices.ContainsFunc(l.hosts(), l.isSilent) { // it may only have stalled, and its cells would move twice
+		return
+	}
+	hosts := l.hostsAmong(l.hosts())
 	for number, c := range l.cells.all {
-		better := l.chooseHost(number)
-		unfit := !slices.Contains(hosts, c.Host) && (c.Host != l.config.Name || len(hosts) >= enoughHosts)
+		better, unfit := l.chooseHost(number), !slices.Contains(hosts, c.Host)
 		if better != c.Host && (unfit || l.hostedBeside(number, better) < l.hostedBeside(number, c.Host)) {
 			slog.Info("moving a cell", "cell", number+1, "from", c.Host, "to", better)
 			l.replace(number)

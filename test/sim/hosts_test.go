@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -112,6 +113,52 @@ func TestAReplacedEpochEndsAsSoonAsItReadsThat(t *testing.T) {
 		lasting[0].replace()
 		c.wait(time.Second)
 		c.demand(lasting[0].ended && !lasting[1].ended, "the replaced epoch runs on, or another has ended")
+		c.expectAll(orders)
+	})
+}
+
+// hostsOfCells returns how many cells each scheduler has, or nil while some cell is between epochs.
+func (c *cluster) hostsOfCells() map[*scheduler]int {
+	cells, all := c.running()
+	if !all {
+		return nil
+	}
+	hosts := map[*scheduler]int{}
+	for _, life := range cells {
+		hosts[life.self]++
+	}
+	return hosts
+}
+
+func TestInALargeGroupTwoFollowersHostTheCellsAndTheOthersEvaluate(t *testing.T) {
+	t.Parallel()
+	five := threeBuilders
+	five.schedulers, five.builders = 5, 4
+	playCells(t, 4, five, func(c *cluster) {
+		var hosts map[*scheduler]int
+		settled := func() bool {
+			hosts = c.hostsOfCells()
+			return slices.Equal(slices.Collect(maps.Values(hosts)), []int{2, 2}) && hosts[c.leader()] == 0
+		}
+		c.await("two hosts", time.Minute, settled)
+		c.workload.shortest = time.Minute
+		var orders []*order
+		for i := range 8 {
+			orders = append(orders, c.order(c.workload.around(c.workload.define(c.workload.steady.Run), source), false))
+			c.await("a step", time.Minute, func() bool { return len(c.checker.starts) > i })
+		}
+		for host := range hosts {
+			c.demand(c.evaluatedBy(host) == 0, "a host of cells evaluates builds")
+		}
+
+		lost := c.schedulers[slices.IndexFunc(c.schedulers, func(s *scheduler) bool { return hosts[s] > 0 })]
+		lost.losePower()
+		c.await("another host", time.Minute, func() bool { return settled() && hosts[lost] == 0 })
+		before, _ := c.running()
+		c.restore()
+		c.wait(40 * time.Second)
+		after, _ := c.running()
+		c.demand(slices.Equal(before, after), "cells have moved for the sake of the scheduler that came back")
 		c.expectAll(orders)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -261,4 +262,38 @@ func TestAStoppedNonVoterDelaysARestartOfAllVotersByLessThanAMinute(t *testing.T
 		t.Errorf("it took %d ticks", mostOfAMinute+ticks)
 	}
 	g.converge()
+}
+
+func TestOnlyTheHostOfACellHearsOfACommitAtOnce(t *testing.T) {
+	g, leader, host, other := trio(t, longLog)
+	post := &wire.Fact{Kind: &wire.Fact_CellPosted{CellPosted: &wire.CellPost{Host: host.name}}}
+	leader.input(func(r *replica.Replica) { r.Lead.Propose(r.Lead.Term(), replica.Encode(post)) })
+	g.run(20)
+	result := leader.propose()
+	if g.settle(); host.indexOf(result) == 0 || other.indexOf(result) != 0 {
+		t.Errorf("the host has it at %d, and the other follower at %d", host.indexOf(result), other.indexOf(result))
+	}
+}
+
+func TestAFollowerAppliesWhatIsCommittedBeforeItSyncsLaterEntries(t *testing.T) {
+	g, leader, follower, _ := trio(t, longLog)
+	var first int
+	var appliedBeforeSync atomic.Bool
+	var watching atomic.Bool
+	follower.fault = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && watching.Load() {
+			appliedBeforeSync.Store(follower.replica.State().Hot(ledgertest.Step(first)) != nil)
+		}
+		return nil
+	}
+	follower.restartProcess()
+	g.await("the follower", follower.synced)
+	first = leader.propose()
+	g.settle()
+	watching.Store(true)
+	leader.propose()
+	g.settle()
+	if watching.Store(false); !appliedBeforeSync.Load() {
+		t.Error("the first result has waited for the sync of the second")
+	}
 }

@@ -52,11 +52,19 @@ func (r *Replica) handle(ready raft.Ready) error {
 		}
 		return r.save(status, ready.Entries)
 	}
+	committed := ready.CommittedEntries
+	if term, _ := log.Vote(); term == status.GetTerm() && precede(committed, ready.Entries) {
+		// They are on this disk already, so a cell's results need not wait for the sync of later ones.
+		if err := r.apply(committed); err != nil {
+			return err
+		}
+		committed = nil
+	}
 	if err := r.save(status, ready.Entries); err != nil {
 		return err
 	}
 	r.shield.sendAll(ready.Messages)
-	if err := r.apply(ready.CommittedEntries); err != nil {
+	if err := r.apply(committed); err != nil {
 		return err
 	}
 	if leads && r.Lead.term == 0 && r.store.Applied().Term == status.GetTerm() {
@@ -64,6 +72,11 @@ func (r *Replica) handle(ready raft.Ready) error {
 		r.Lead.begin(status.GetTerm())
 	}
 	return nil
+}
+
+// precede reports whether there are entries of both kinds, and all that are committed come before those to be saved.
+func precede(committed, unsaved []*raftpb.Entry) bool {
+	return len(committed) > 0 && len(unsaved) > 0 && committed[len(committed)-1].GetIndex() < unsaved[0].GetIndex()
 }
 
 func (r *Replica) save(status raft.BasicStatus, entries []*raftpb.Entry) error {

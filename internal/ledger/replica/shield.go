@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -105,12 +106,12 @@ func (s *shield) checkHistory(p *group.Peer, m *raftpb.Message) bool {
 }
 
 func (s *shield) sendAll(messages []*raftpb.Message) {
-	for _, m := range messages {
+	for i, m := range messages {
 		switch to := m.GetTo(); {
 		case s.group.Find(to) == nil: // the stand-in of ResetProgress
 		case m.GetType() == raftpb.MsgSnap:
 			s.catchUp.wanted[to] = true
-		case !s.canWait(m):
+		case !s.canWait(m, messages[i+1:]):
 			s.lightenProbe(m)
 			s.sendRaft(m)
 		}
@@ -118,11 +119,18 @@ func (s *shield) sendAll(messages []*raftpb.Message) {
 }
 
 // canWait reports whether a message only tells a follower what is committed. The next append
-// or heartbeat does that too, and sending it now would double the messages of a commit.
+// or heartbeat does that too, and sending it now would double the messages of a commit. But a cell answers its builds
+// only once its host has applied their results, so a host is told at once, unless an append follows.
 // After a heartbeat, such a message is also how Raft finds out that an append was lost.
-func (s *shield) canWait(m *raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 &&
-		!s.answered[m.GetTo()] && s.node.Progress(m.GetTo()).State == tracker.StateReplicate
+func (s *shield) canWait(m *raftpb.Message, following []*raftpb.Message) bool {
+	to := m.GetTo()
+	if m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0 || s.answered[to] ||
+		s.node.Progress(to).State != tracker.StateReplicate {
+		return false
+	}
+	return !s.store.State.HostsCell(s.group.Find(to).Name) || slices.ContainsFunc(following, func(m *raftpb.Message) bool {
+		return m.GetTo() == to && m.GetType() == raftpb.MsgApp
+	})
 }
 
 // lightenProbe takes large entries out of a probe. Raft repeats it after every heartbeat, and

@@ -26,6 +26,18 @@ func (s *State) CellPost(cell int) *wire.CellPost {
 	return s.posts[strconv.Itoa(cell)]
 }
 
+// HostsCell reports whether some CellPost names a scheduler.
+func (s *State) HostsCell(scheduler string) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, post := range s.posts {
+		if post.GetHost() == scheduler {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *application) post(post *wire.CellPost) Outcome {
 	name := strconv.Itoa(int(post.GetCell()))
 	if post.GetHost() == "" {

@@ -1,0 +1,42 @@
+# One job for each scheduler
+
+**Outcome.** With five schedulers or more, a third of them host the cells and evaluate nothing. A host hears of each commit at once, and applies it before it syncs later entries. A cell that lags like every other follower stays where it is.
+
+## The problem
+
+The first runs with stand-ins on separate machines had five and ten schedulers of 8 cores. Cells were dealt out to all followers, and all followers evaluated.
+
+| finding | evidence |
+| --- | --- |
+| Eight cells were slower than one. | At 7 builds a second, one cell on the leader added 0.34 s at the median and 1.15 s at p99. Eight added 0.46 and 2.43 s. |
+| The loops waited for processors. | A follower's ledger loop was 0.5 to 0.95 busy by the clock, on 0.25 of a core. Cells were 0.4 to 0.6 busy on 0.12. |
+| Evaluation caused that. | It took a third of a follower's CPU, in bursts that filled all cores. Its 3.4 GB of live heap made the collector take another fifth. |
+| Cells did not stay. | In two minutes at 20 builds a second, 6 were replaced and 12 more moved. |
+| More schedulers did not help. | Each of nine followers took 220 µs for each of the farm's steps, where each of four had taken 300. Each identifies every rebuild. |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Give the loops priority within the process | Go has no priorities. More threads than cores would leave it to the kernel, but the collector's assists would still hit the loops. Not tried. |
+| A process for the cells beside each evaluator | It needs its own copy of the ledger, or a stream of outcomes, and an operator would have two things to run. |
+| **A scheduler has one job** | It is a rule in the leader, and needs no message. Fewer schedulers also evaluate each rebuild. |
+
+A third is about the part of the cells and their builders' streams in those profiles. Voters are the first to get cells, so with three voters a commit waits for no evaluator. A scheduler keeps its job when another returns, or every fault would move the cells twice. A group of three still shares all work, since it has no scheduler to spare.
+
+## A host learnt of commits late
+
+The leader held back the message that only says what is committed, since the next append says that too. That was right while the one cell was on the leader. But a cell on a follower answers once its own copy has applied the result, and takes a want once its copy is as far as the owner's. So each hop waited for the next fact: 5 ms under load, and up to a heartbeat of 100 ms in a lull. If the news came with new entries, it then waited for their sync as well.
+
+From a builder's report to the next lease, with a round trip R and a sync S:
+
+| | before | now |
+| --- | --- | --- |
+| builder to cell, and cell to leader | R | R |
+| the leader's turn to commit | 0 to 5 ms | the same |
+| to a follower, its sync, and back | R + S | the same |
+| the news of the commit | R/2, and 5 to 100 ms | R/2 |
+| the host's sync of the entries that bring the news | S | none |
+| cell to owner, owner to cell, and cell to builder | 3R/2 | the same |
+
+The ledger's loop also does nothing else during a sync. Under load each of the four messages that pass through it waits S/2 for that. Raft's asynchronous writes would save three of those waits. I left that, since the rules for old disks assume that a log is synced whenever the loop takes a message.
