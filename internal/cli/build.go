@@ -195,10 +195,13 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		return b.notAccepted(ctx, err)
 	}
 	b.clock.lap("accept")
+	if page := farm.PageOf(id); page != "" {
+		b.notef("%s", page)
+	}
 	if b.detach {
 		b.noteTimings()
 		if b.erase(); b.json {
-			b.printJSON(toBuildJSON(id, nil))
+			b.printJSON(toBuildJSON(id, nil).withPage(farm))
 		} else {
 			b.printRow(id)
 		}
@@ -207,7 +210,7 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	result, err := b.await(ctx, farm, id)
 	if err != nil {
 		if b.json && !b.local {
-			b.printJSON(toBuildJSON(id, nil))
+			b.printJSON(toBuildJSON(id, nil).withPage(farm))
 		}
 		return err
 	}

@@ -37,7 +37,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 	command.AddCommand(newClusterInitCommand(dir), newAddBuilderCommand(dir), newAddUserCommand(dir))
 	command.AddCommand(newChangeCommands(dir)...)
 	command.AddCommand(newAddGatewayCommand(dir), newAddCacheCommand(dir), newSetZoneCommand(dir))
-	command.AddCommand(newCellsCommand(), newFetchFromCommand())
+	command.AddCommand(newCellsCommand(), newFetchFromCommand(), newNameDashboardCommand())
 	command.AddCommand(newTokenCommand(), newRevokeCommand(dir), newRevokedCommand(dir))
 	command.AddCommand(newQuarantineCommand(), newQuarantinesCommand(), newBackupCommand(), newRestoreCommand(), newOverruleCommand())
 	command.AddCommand(newAddSchedulerCommand(dir), newRemoveSchedulerCommand(dir), newMembersCommand(), newUpdateFilesCommand(dir))

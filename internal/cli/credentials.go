@@ -70,7 +70,7 @@ for names that start with the rest. Revoking that NAME shuts out all who joined 
 	}
 	c.addFlag(command)
 	command.Flags().StringVar(&role, "role", string(trust.RoleBuilder),
-		"the holder's `role`: builder, cache, scheduler, gateway, user, ci or admin")
+		"the holder's `role`: builder, cache, scheduler, gateway, viewer, user, ci or admin")
 	command.Flags().Var((*durationValue)(&lifetime), "expires", "how long the token works: up to 720h, or 8760h for a group")
 	return command
 }

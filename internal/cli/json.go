@@ -20,6 +20,13 @@ type buildJSON struct {
 	Failure       *failureJSON   `json:"failure,omitzero"`
 	LaterFailures []*failureJSON `json:"later_failures,omitempty"`
 	RetryAfterS   int64          `json:"retry_after_s,omitzero"`
+	URL           string         `json:"url,omitzero"`
+}
+
+// withPage adds the link to the build's page, if the client knows it.
+func (b buildJSON) withPage(farm *client.Client) buildJSON {
+	b.URL = farm.PageOf(b.ID)
+	return b
 }
 
 type failureJSON struct {

@@ -211,7 +211,7 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 	reportsErr := errors.Join(w.saveReports(ctx, farm, id), w.events.close())
 	w.noteTimings()
 	if w.erase(); w.json {
-		w.printJSON(toBuildJSON(id, result))
+		w.printJSON(toBuildJSON(id, result).withPage(farm))
 	} else {
 		w.printOutputs("", result.Outputs)
 	}

@@ -1,10 +1,11 @@
-// Package dashboard shows a cluster in a browser. It is a client: it runs on the
-// user's machine, and learns only what their credential lets them.
+// Package dashboard shows a cluster in a browser. It is a client, and learns only what its credential lets it.
+// It runs on a user's machine, or for the whole company behind a sign-on proxy.
 //
 // Its guards:
-//   - Every path starts with a secret, which keeps out other local users and other sites.
+//   - On a user's machine, every path starts with a secret, which keeps out other local users and other sites.
 //     A cookie would not do, since browsers send it to every port of a host.
-//   - The Host must be a loopback name, against DNS rebinding.
+//   - Behind a proxy, each request must prove that it comes from the proxy.
+//   - The Host must be a loopback name or the proxy's, against DNS rebinding.
 //   - No request changes anything.
 //   - Users' text is escaped by html/template or set as textContent, and the content
 //     security policy allows no script or style but the embedded files.
@@ -15,14 +16,11 @@ package dashboard
 
 import (
 	"bytes"
-	"crypto/rand"
 	"embed"
 	"encoding/json"
 	"errors"
 	"html/template"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"strings"
 
 	"github.com/maypok86/otter/v2"
@@ -38,20 +36,20 @@ var files embed.FS
 const securityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
-// A Dashboard is an http.Handler for a loopback address.
+// A Dashboard is an http.Handler.
 type Dashboard struct {
 	farm      *client.Client
 	ask       questions
 	followers *otter.Cache[stepName, *follower]
-	secret    string
+	audience  Audience
 	templates *template.Template
 	routes    http.Handler
 }
 
-// New returns a dashboard with a fresh secret.
-func New(farm *client.Client) *Dashboard {
+// New returns a dashboard that answers only that audience.
+func New(farm *client.Client, audience Audience) *Dashboard {
 	farm.ReportCacheAtOnce()
-	d := &Dashboard{farm: farm, ask: newQuestions(farm), followers: newFollowers(), secret: rand.Text()}
+	d := &Dashboard{farm: farm, ask: newQuestions(farm), followers: newFollowers(), audience: audience}
 	d.templates = template.Must(template.New("").Funcs(formats()).Funcs(template.FuncMap{"root": d.Root}).ParseFS(files, "pages/*.html"))
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", page(d, "Builds", "builds", led(d.builds)))
@@ -68,19 +66,12 @@ func New(farm *client.Client) *Dashboard {
 	mux.Handle("GET /builds/{id}/tail", ofBuild(data(d, d.tail)))
 	mux.Handle("GET /builds/{id}/log", ofBuild(d.log))
 	mux.Handle("GET /assets/{file}", http.FileServerFS(files))
-	d.routes = http.StripPrefix("/"+d.secret, mux)
+	d.routes = http.StripPrefix(strings.TrimSuffix(d.Root(), "/"), mux)
 	return d
 }
 
-// Root returns the path of the first page, which holds the secret.
-func (d *Dashboard) Root() string { return "/" + d.secret + "/" }
-
-// IsLoopback says whether a host, with or without a port, can only be this machine.
-func IsLoopback(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	address, err := netip.ParseAddr(name)
-	return name == "localhost" || err == nil && address.IsLoopback()
-}
+// Root returns the path of the first page.
+func (d *Dashboard) Root() string { return d.audience.root }
 
 func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
@@ -88,13 +79,9 @@ func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("Cache-Control", "no-store")
-	secret, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	switch {
-	case !IsLoopback(r.Host):
-		http.Error(w, "Open the address that 'quarry dashboard' printed.", http.StatusForbidden)
-	case !d.isSecret(secret):
-		d.signIn(w, r)
-	case r.URL.Path == "/"+secret:
+	case !d.audience.admit(d, w, r):
+	case r.URL.Path+"/" == d.Root():
 		http.Redirect(w, r, d.Root(), http.StatusFound)
 	default:
 		d.routes.ServeHTTP(w, r)

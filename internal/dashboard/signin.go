@@ -1,21 +1,17 @@
 package dashboard
 
 import (
-	"crypto/subtle"
 	"net/http"
 	"slices"
 	"strings"
 )
 
-func (d *Dashboard) isSecret(text string) bool {
-	return subtle.ConstantTimeCompare([]byte(text), []byte(d.secret)) == 1
-}
-
 // signIn answers a link with another secret, as of an earlier dashboard. Who gives the present one goes on to its page.
-func (d *Dashboard) signIn(w http.ResponseWriter, r *http.Request) {
+func (d *Dashboard) signIn(w http.ResponseWriter, r *http.Request, secret string) {
 	const maxFormBytes = 8 << 10
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
-	if slices.ContainsFunc(strings.Split(strings.TrimSpace(r.PostFormValue("address")), "/"), d.isSecret) {
+	parts := strings.Split(strings.TrimSpace(r.PostFormValue("address")), "/")
+	if slices.ContainsFunc(parts, func(part string) bool { return isSecret(part, secret) }) {
 		_, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.RequestURI(), "/"), "/")
 		http.Redirect(w, r, d.Root()+rest, http.StatusSeeOther)
 		return

@@ -81,6 +81,9 @@ func (g grants) authorize(ctx context.Context, method string) error {
 	if err := visitorOf(ctx).checkRemoved(method); err != nil {
 		return err
 	}
+	if caller := Caller(ctx); caller.Role == trust.RoleViewer && !isForViewers(method) {
+		return OnlyReads(caller)
+	}
 	method = strings.TrimPrefix(method, "/")
 	roles, ok := g[method]
 	if !ok {

@@ -106,6 +106,8 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 		response.WaitingFor, err = t.setZones(ctx, members, request.GetZones())
 	case action == wire.ChangeRequest_ACTION_SET_FETCH_FROM:
 		err = t.setFetchFrom(ctx, request.GetPrefixes())
+	case action == wire.ChangeRequest_ACTION_SET_DASHBOARD:
+		err = t.setDashboard(ctx, request.GetAddress())
 	case action == wire.ChangeRequest_ACTION_SET_CELLS:
 		response.WaitingFor, err = t.setCells(ctx, request.GetCells())
 	case action <= wire.ChangeRequest_ACTION_UNSPECIFIED || action > wire.ChangeRequest_ACTION_ADD_CACHE:

@@ -126,5 +126,6 @@ func (t *term) respond(submitted leader.Submitted) (*wire.SubmitResponse, error)
 		return nil, status.Errorf(codes.InvalidArgument,
 			"%s %s, which asked for something else", wire.KeyTaken, submitted.Build)
 	}
-	return &wire.SubmitResponse{Id: submitted.Build, Lost: wire.PackDigests(t.losses.of(t.ledger.State().Period()))}, nil
+	lost := wire.PackDigests(t.losses.of(t.ledger.State().Period()))
+	return &wire.SubmitResponse{Id: submitted.Build, Lost: lost, Url: t.pageOf(submitted.Build)}, nil
 }

@@ -35,6 +35,7 @@ const (
 	ChangeRequest_ACTION_SET_ZONES        ChangeRequest_Action = 120
 	ChangeRequest_ACTION_SET_CELLS        ChangeRequest_Action = 230
 	ChangeRequest_ACTION_SET_FETCH_FROM   ChangeRequest_Action = 260
+	ChangeRequest_ACTION_SET_DASHBOARD    ChangeRequest_Action = 270 // to the address
 )
 
 // Enum value maps for ChangeRequest_Action.
@@ -51,6 +52,7 @@ var (
 		120: "ACTION_SET_ZONES",
 		230: "ACTION_SET_CELLS",
 		260: "ACTION_SET_FETCH_FROM",
+		270: "ACTION_SET_DASHBOARD",
 	}
 	ChangeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":      0,
@@ -64,6 +66,7 @@ var (
 		"ACTION_SET_ZONES":        120,
 		"ACTION_SET_CELLS":        230,
 		"ACTION_SET_FETCH_FROM":   260,
+		"ACTION_SET_DASHBOARD":    270,
 	}
 )
 
@@ -297,7 +300,7 @@ var File_change_proto protoreflect.FileDescriptor
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\tquarry.v1\x1a\rmembers.proto\"\x10\n" +
-	"\x0eMembersRequest\"\xeb\x04\n" +
+	"\x0eMembersRequest\"\x86\x05\n" +
 	"\rChangeRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.quarry.v1.ChangeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -311,7 +314,7 @@ const file_change_proto_rawDesc = "" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x12\n" +
@@ -323,7 +326,8 @@ const file_change_proto_rawDesc = "" +
 	"\x17ACTION_REMOVE_SCHEDULER\x10 \x12\x14\n" +
 	"\x10ACTION_SET_ZONES\x10x\x12\x15\n" +
 	"\x10ACTION_SET_CELLS\x10\xe6\x01\x12\x1a\n" +
-	"\x15ACTION_SET_FETCH_FROM\x10\x84\x02\"E\n" +
+	"\x15ACTION_SET_FETCH_FROM\x10\x84\x02\x12\x19\n" +
+	"\x14ACTION_SET_DASHBOARD\x10\x8e\x02\"E\n" +
 	"\x0eChangeResponse\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x12\n" +

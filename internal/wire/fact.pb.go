@@ -57,6 +57,7 @@ type Fact struct {
 	//	*Fact_RecordsMoved
 	//	*Fact_FetchAllowed
 	//	*Fact_UsageNoted
+	//	*Fact_DashboardNamed
 	//	*Fact_FarmDivided
 	//	*Fact_BuilderMoved
 	//	*Fact_CellPosted
@@ -359,6 +360,15 @@ func (x *Fact) GetUsageNoted() *UsageNoted {
 	return nil
 }
 
+func (x *Fact) GetDashboardNamed() *DashboardNamed {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_DashboardNamed); ok {
+			return x.DashboardNamed
+		}
+	}
+	return nil
+}
+
 func (x *Fact) GetFarmDivided() *FarmDivided {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_FarmDivided); ok {
@@ -503,6 +513,10 @@ type Fact_UsageNoted struct {
 	UsageNoted *UsageNoted `protobuf:"bytes,270,opt,name=usage_noted,json=usageNoted,proto3,oneof"`
 }
 
+type Fact_DashboardNamed struct {
+	DashboardNamed *DashboardNamed `protobuf:"bytes,271,opt,name=dashboard_named,json=dashboardNamed,proto3,oneof"`
+}
+
 type Fact_FarmDivided struct {
 	FarmDivided *FarmDivided `protobuf:"bytes,230,opt,name=farm_divided,json=farmDivided,proto3,oneof"`
 }
@@ -569,6 +583,8 @@ func (*Fact_FetchAllowed) isFact_Kind() {}
 
 func (*Fact_UsageNoted) isFact_Kind() {}
 
+func (*Fact_DashboardNamed) isFact_Kind() {}
+
 func (*Fact_FarmDivided) isFact_Kind() {}
 
 func (*Fact_BuilderMoved) isFact_Kind() {}
@@ -620,6 +636,51 @@ func (x *FetchAllowed) GetPrefixes() []string {
 	return nil
 }
 
+// Replaces the address of the company's dashboard.
+type DashboardNamed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"` // it ends with a slash, or is empty for none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DashboardNamed) Reset() {
+	*x = DashboardNamed{}
+	mi := &file_fact_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DashboardNamed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DashboardNamed) ProtoMessage() {}
+
+func (x *DashboardNamed) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DashboardNamed.ProtoReflect.Descriptor instead.
+func (*DashboardNamed) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DashboardNamed) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -632,7 +693,7 @@ type FactPart struct {
 
 func (x *FactPart) Reset() {
 	*x = FactPart{}
-	mi := &file_fact_proto_msgTypes[2]
+	mi := &file_fact_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +705,7 @@ func (x *FactPart) String() string {
 func (*FactPart) ProtoMessage() {}
 
 func (x *FactPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[2]
+	mi := &file_fact_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +718,7 @@ func (x *FactPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactPart.ProtoReflect.Descriptor instead.
 func (*FactPart) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{2}
+	return file_fact_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FactPart) GetOffset() uint64 {
@@ -698,7 +759,7 @@ type BuildAccepted struct {
 
 func (x *BuildAccepted) Reset() {
 	*x = BuildAccepted{}
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +771,7 @@ func (x *BuildAccepted) String() string {
 func (*BuildAccepted) ProtoMessage() {}
 
 func (x *BuildAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +784,7 @@ func (x *BuildAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildAccepted.ProtoReflect.Descriptor instead.
 func (*BuildAccepted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{3}
+	return file_fact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildAccepted) GetId() string {
@@ -802,7 +863,7 @@ type FailuresTold struct {
 
 func (x *FailuresTold) Reset() {
 	*x = FailuresTold{}
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +875,7 @@ func (x *FailuresTold) String() string {
 func (*FailuresTold) ProtoMessage() {}
 
 func (x *FailuresTold) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +888,7 @@ func (x *FailuresTold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailuresTold.ProtoReflect.Descriptor instead.
 func (*FailuresTold) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{4}
+	return file_fact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FailuresTold) GetBuild() string {
@@ -862,7 +923,7 @@ type BuildFinished struct {
 
 func (x *BuildFinished) Reset() {
 	*x = BuildFinished{}
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +935,7 @@ func (x *BuildFinished) String() string {
 func (*BuildFinished) ProtoMessage() {}
 
 func (x *BuildFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +948,7 @@ func (x *BuildFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFinished.ProtoReflect.Descriptor instead.
 func (*BuildFinished) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{5}
+	return file_fact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildFinished) GetId() string {
@@ -928,7 +989,7 @@ type BuildRestarted struct {
 
 func (x *BuildRestarted) Reset() {
 	*x = BuildRestarted{}
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1001,7 @@ func (x *BuildRestarted) String() string {
 func (*BuildRestarted) ProtoMessage() {}
 
 func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1014,7 @@ func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRestarted.ProtoReflect.Descriptor instead.
 func (*BuildRestarted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{6}
+	return file_fact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildRestarted) GetId() string {
@@ -1010,7 +1071,7 @@ type EntriesLapsed struct {
 
 func (x *EntriesLapsed) Reset() {
 	*x = EntriesLapsed{}
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1083,7 @@ func (x *EntriesLapsed) String() string {
 func (*EntriesLapsed) ProtoMessage() {}
 
 func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1096,7 @@ func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntriesLapsed.ProtoReflect.Descriptor instead.
 func (*EntriesLapsed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{7}
+	return file_fact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntriesLapsed) GetBuild() string {
@@ -1063,7 +1124,7 @@ type BuildTimed struct {
 
 func (x *BuildTimed) Reset() {
 	*x = BuildTimed{}
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1136,7 @@ func (x *BuildTimed) String() string {
 func (*BuildTimed) ProtoMessage() {}
 
 func (x *BuildTimed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1149,7 @@ func (x *BuildTimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimed.ProtoReflect.Descriptor instead.
 func (*BuildTimed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{8}
+	return file_fact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildTimed) GetId() string {
@@ -1116,7 +1177,7 @@ type BuildListed struct {
 
 func (x *BuildListed) Reset() {
 	*x = BuildListed{}
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1189,7 @@ func (x *BuildListed) String() string {
 func (*BuildListed) ProtoMessage() {}
 
 func (x *BuildListed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1202,7 @@ func (x *BuildListed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildListed.ProtoReflect.Descriptor instead.
 func (*BuildListed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{9}
+	return file_fact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildListed) GetId() string {
@@ -1178,7 +1239,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1251,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1264,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{10}
+	return file_fact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -1285,7 +1346,7 @@ type StepStopped struct {
 
 func (x *StepStopped) Reset() {
 	*x = StepStopped{}
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1358,7 @@ func (x *StepStopped) String() string {
 func (*StepStopped) ProtoMessage() {}
 
 func (x *StepStopped) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1371,7 @@ func (x *StepStopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStopped.ProtoReflect.Descriptor instead.
 func (*StepStopped) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{11}
+	return file_fact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepStopped) GetId() []byte {
@@ -1379,7 +1440,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1452,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1465,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{12}
+	return file_fact_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -1495,7 +1556,7 @@ type FarmDivided struct {
 
 func (x *FarmDivided) Reset() {
 	*x = FarmDivided{}
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1568,7 @@ func (x *FarmDivided) String() string {
 func (*FarmDivided) ProtoMessage() {}
 
 func (x *FarmDivided) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1581,7 @@ func (x *FarmDivided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarmDivided.ProtoReflect.Descriptor instead.
 func (*FarmDivided) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{13}
+	return file_fact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FarmDivided) GetTable() *CellTable {
@@ -1547,7 +1608,7 @@ type BuilderMove struct {
 
 func (x *BuilderMove) Reset() {
 	*x = BuilderMove{}
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1620,7 @@ func (x *BuilderMove) String() string {
 func (*BuilderMove) ProtoMessage() {}
 
 func (x *BuilderMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1633,7 @@ func (x *BuilderMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderMove.ProtoReflect.Descriptor instead.
 func (*BuilderMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{14}
+	return file_fact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BuilderMove) GetName() string {
@@ -1603,7 +1664,7 @@ type CellPost struct {
 
 func (x *CellPost) Reset() {
 	*x = CellPost{}
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1676,7 @@ func (x *CellPost) String() string {
 func (*CellPost) ProtoMessage() {}
 
 func (x *CellPost) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1689,7 @@ func (x *CellPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPost.ProtoReflect.Descriptor instead.
 func (*CellPost) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{15}
+	return file_fact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CellPost) GetCell() uint32 {
@@ -1672,7 +1733,7 @@ type CellTable struct {
 
 func (x *CellTable) Reset() {
 	*x = CellTable{}
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1745,7 @@ func (x *CellTable) String() string {
 func (*CellTable) ProtoMessage() {}
 
 func (x *CellTable) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1758,7 @@ func (x *CellTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellTable.ProtoReflect.Descriptor instead.
 func (*CellTable) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{16}
+	return file_fact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellTable) GetCells() uint32 {
@@ -1740,7 +1801,7 @@ type PlatformCells struct {
 
 func (x *PlatformCells) Reset() {
 	*x = PlatformCells{}
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1813,7 @@ func (x *PlatformCells) String() string {
 func (*PlatformCells) ProtoMessage() {}
 
 func (x *PlatformCells) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1826,7 @@ func (x *PlatformCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformCells.ProtoReflect.Descriptor instead.
 func (*PlatformCells) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{17}
+	return file_fact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlatformCells) GetName() string {
@@ -1800,7 +1861,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1873,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1886,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{18}
+	return file_fact_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1852,7 +1913,7 @@ type RecordsMoved struct {
 
 func (x *RecordsMoved) Reset() {
 	*x = RecordsMoved{}
-	mi := &file_fact_proto_msgTypes[19]
+	mi := &file_fact_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1925,7 @@ func (x *RecordsMoved) String() string {
 func (*RecordsMoved) ProtoMessage() {}
 
 func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[19]
+	mi := &file_fact_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1938,7 @@ func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsMoved.ProtoReflect.Descriptor instead.
 func (*RecordsMoved) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{19}
+	return file_fact_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordsMoved) GetMoves() []*RecordMove {
@@ -1902,7 +1963,7 @@ type RecordMove struct {
 
 func (x *RecordMove) Reset() {
 	*x = RecordMove{}
-	mi := &file_fact_proto_msgTypes[20]
+	mi := &file_fact_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1975,7 @@ func (x *RecordMove) String() string {
 func (*RecordMove) ProtoMessage() {}
 
 func (x *RecordMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[20]
+	mi := &file_fact_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1988,7 @@ func (x *RecordMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
 func (*RecordMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{20}
+	return file_fact_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordMove) GetFamily() []byte {
@@ -1978,7 +2039,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\x1a\vusage.proto\"\x89\x0f\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\x1a\vusage.proto\"\xd6\x0f\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -2017,7 +2078,9 @@ const file_fact_proto_rawDesc = "" +
 	"H\x00R\ffetchAllowed\x12?\n" +
 	"\vusage_noted\x18\x8e\x02 \x01(\v2\x15.quarry.v1.UsageNotedB\x04\x80\xb5\x18\n" +
 	"H\x00R\n" +
-	"usageNoted\x12B\n" +
+	"usageNoted\x12K\n" +
+	"\x0fdashboard_named\x18\x8f\x02 \x01(\v2\x19.quarry.v1.DashboardNamedB\x04\x80\xb5\x18\n" +
+	"H\x00R\x0edashboardNamed\x12B\n" +
 	"\ffarm_divided\x18\xe6\x01 \x01(\v2\x16.quarry.v1.FarmDividedB\x04\x80\xb5\x18\n" +
 	"H\x00R\vfarmDivided\x12D\n" +
 	"\rbuilder_moved\x18\xe7\x01 \x01(\v2\x16.quarry.v1.BuilderMoveB\x04\x80\xb5\x18\n" +
@@ -2027,7 +2090,9 @@ const file_fact_proto_rawDesc = "" +
 	"cellPostedB\x06\n" +
 	"\x04kind\"*\n" +
 	"\fFetchAllowed\x12\x1a\n" +
-	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"J\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"\"\n" +
+	"\x0eDashboardNamed\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
@@ -2158,97 +2223,99 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FetchAllowed)(nil),    // 1: quarry.v1.FetchAllowed
-	(*FactPart)(nil),        // 2: quarry.v1.FactPart
-	(*BuildAccepted)(nil),   // 3: quarry.v1.BuildAccepted
-	(*FailuresTold)(nil),    // 4: quarry.v1.FailuresTold
-	(*BuildFinished)(nil),   // 5: quarry.v1.BuildFinished
-	(*BuildRestarted)(nil),  // 6: quarry.v1.BuildRestarted
-	(*EntriesLapsed)(nil),   // 7: quarry.v1.EntriesLapsed
-	(*BuildTimed)(nil),      // 8: quarry.v1.BuildTimed
-	(*BuildListed)(nil),     // 9: quarry.v1.BuildListed
-	(*StepSucceeded)(nil),   // 10: quarry.v1.StepSucceeded
-	(*StepStopped)(nil),     // 11: quarry.v1.StepStopped
-	(*BuilderSeen)(nil),     // 12: quarry.v1.BuilderSeen
-	(*FarmDivided)(nil),     // 13: quarry.v1.FarmDivided
-	(*BuilderMove)(nil),     // 14: quarry.v1.BuilderMove
-	(*CellPost)(nil),        // 15: quarry.v1.CellPost
-	(*CellTable)(nil),       // 16: quarry.v1.CellTable
-	(*PlatformCells)(nil),   // 17: quarry.v1.PlatformCells
-	(*WarmLineage)(nil),     // 18: quarry.v1.WarmLineage
-	(*RecordsMoved)(nil),    // 19: quarry.v1.RecordsMoved
-	(*RecordMove)(nil),      // 20: quarry.v1.RecordMove
-	(*Receipt)(nil),         // 21: quarry.v1.Receipt
-	(*PlatformImage)(nil),   // 22: quarry.v1.PlatformImage
-	(*QuarantineRule)(nil),  // 23: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 24: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 25: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 26: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 27: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 28: quarry.v1.MemberList
-	(*Pin)(nil),             // 29: quarry.v1.Pin
-	(*UsageNoted)(nil),      // 30: quarry.v1.UsageNoted
-	(*BuildRequest)(nil),    // 31: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 32: quarry.v1.Failure
-	(*BuildResult)(nil),     // 33: quarry.v1.BuildResult
-	(*Ref)(nil),             // 34: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 35: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 36: quarry.v1.Origin
+	(*DashboardNamed)(nil),  // 2: quarry.v1.DashboardNamed
+	(*FactPart)(nil),        // 3: quarry.v1.FactPart
+	(*BuildAccepted)(nil),   // 4: quarry.v1.BuildAccepted
+	(*FailuresTold)(nil),    // 5: quarry.v1.FailuresTold
+	(*BuildFinished)(nil),   // 6: quarry.v1.BuildFinished
+	(*BuildRestarted)(nil),  // 7: quarry.v1.BuildRestarted
+	(*EntriesLapsed)(nil),   // 8: quarry.v1.EntriesLapsed
+	(*BuildTimed)(nil),      // 9: quarry.v1.BuildTimed
+	(*BuildListed)(nil),     // 10: quarry.v1.BuildListed
+	(*StepSucceeded)(nil),   // 11: quarry.v1.StepSucceeded
+	(*StepStopped)(nil),     // 12: quarry.v1.StepStopped
+	(*BuilderSeen)(nil),     // 13: quarry.v1.BuilderSeen
+	(*FarmDivided)(nil),     // 14: quarry.v1.FarmDivided
+	(*BuilderMove)(nil),     // 15: quarry.v1.BuilderMove
+	(*CellPost)(nil),        // 16: quarry.v1.CellPost
+	(*CellTable)(nil),       // 17: quarry.v1.CellTable
+	(*PlatformCells)(nil),   // 18: quarry.v1.PlatformCells
+	(*WarmLineage)(nil),     // 19: quarry.v1.WarmLineage
+	(*RecordsMoved)(nil),    // 20: quarry.v1.RecordsMoved
+	(*RecordMove)(nil),      // 21: quarry.v1.RecordMove
+	(*Receipt)(nil),         // 22: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 23: quarry.v1.PlatformImage
+	(*QuarantineRule)(nil),  // 24: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 25: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 26: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 27: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 28: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 29: quarry.v1.MemberList
+	(*Pin)(nil),             // 30: quarry.v1.Pin
+	(*UsageNoted)(nil),      // 31: quarry.v1.UsageNoted
+	(*BuildRequest)(nil),    // 32: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 33: quarry.v1.Failure
+	(*BuildResult)(nil),     // 34: quarry.v1.BuildResult
+	(*Ref)(nil),             // 35: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 36: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 37: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	21, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
-	3,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
-	5,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	10, // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	22, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	21, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	12, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	23, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	24, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	25, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	26, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	27, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	8,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	9,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	28, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	2,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
-	6,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	7,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	29, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	29, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	29, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
-	11, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
-	4,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	19, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
+	22, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	4,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
+	6,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
+	11, // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	23, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	22, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	13, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	24, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	25, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	26, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	27, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	28, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	9,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	10, // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
+	29, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	3,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
+	7,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	8,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
+	30, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	30, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	30, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	12, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
+	5,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
+	20, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
 	1,  // 24: quarry.v1.Fact.fetch_allowed:type_name -> quarry.v1.FetchAllowed
-	30, // 25: quarry.v1.Fact.usage_noted:type_name -> quarry.v1.UsageNoted
-	13, // 26: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
-	14, // 27: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
-	15, // 28: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
-	31, // 29: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	21, // 30: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	22, // 31: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	32, // 32: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	33, // 33: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	34, // 34: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	34, // 35: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	35, // 36: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	21, // 37: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	36, // 38: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	18, // 39: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	16, // 40: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
-	14, // 41: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
-	17, // 42: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	20, // 43: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	34, // 44: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 25: quarry.v1.Fact.usage_noted:type_name -> quarry.v1.UsageNoted
+	2,  // 26: quarry.v1.Fact.dashboard_named:type_name -> quarry.v1.DashboardNamed
+	14, // 27: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
+	15, // 28: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
+	16, // 29: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
+	32, // 30: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	22, // 31: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	23, // 32: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	33, // 33: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	34, // 34: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	35, // 35: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	35, // 36: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	36, // 37: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	22, // 38: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	37, // 39: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	19, // 40: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	17, // 41: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	15, // 42: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	18, // 43: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	21, // 44: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	35, // 45: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -2292,6 +2359,7 @@ func file_fact_proto_init() {
 		(*Fact_RecordsMoved)(nil),
 		(*Fact_FetchAllowed)(nil),
 		(*Fact_UsageNoted)(nil),
+		(*Fact_DashboardNamed)(nil),
 		(*Fact_FarmDivided)(nil),
 		(*Fact_BuilderMoved)(nil),
 		(*Fact_CellPosted)(nil),
@@ -2302,7 +2370,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

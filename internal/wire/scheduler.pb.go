@@ -331,6 +331,7 @@ type SubmitResponse struct {
 	// Packed digests of blobs for whose loss builds have failed lately. A mark may have hidden that from the upload.
 	Lost          []byte       `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	Result        *BuildResult `protobuf:"bytes,160,opt,name=result,proto3" json:"result,omitempty"` // see waits
+	Url           string       `protobuf:"bytes,270,opt,name=url,proto3" json:"url,omitempty"`       // of the build's page, if the cluster names a dashboard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +399,13 @@ func (x *SubmitResponse) GetResult() *BuildResult {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
 }
 
 type BuildName struct {
@@ -1542,13 +1550,14 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x06retain\x18\x14 \x01(\x03R\x06retain\x12\x14\n" +
 	"\x05again\x18\x16 \x01(\x06R\x05again\"*\n" +
 	"\x10BackdateResponse\x12\x16\n" +
-	"\x06period\x18\x01 \x01(\rR\x06period\"\xa1\x01\n" +
+	"\x06period\x18\x01 \x01(\rR\x06period\"\xb4\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\fR\x04lost\x12/\n" +
-	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\":\n" +
+	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x11\n" +
+	"\x03url\x18\x8e\x02 \x01(\tR\x03url\":\n" +
 	"\tBuildName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +

@@ -15,6 +15,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -71,6 +73,8 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	asked, ok := wire.UnpackStamps(request.GetDigests(), request.GetStamps())
 	if !ok {
 		return nil, errMalformed
+	} else if caller := rpc.Caller(ctx); request.GetReceipt() && caller.Role == trust.RoleViewer { // it would stamp them
+		return nil, rpc.OnlyReads(caller)
 	}
 	if err := n.awaitBucket(ctx); err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ import (
 
 // The first byte of each key. They are part of the stored format.
 const (
+	PrefixDashboard     = '@' // which address
 	PrefixUnsummed      = 'A' // a build's finished index
 	PrefixUsage         = 'B' // the number of a page
 	PrefixCells         = 'C' // which table

@@ -138,6 +138,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return put(a, disk.PrefixMirrors, a.mirrors, presentMirrors, kind.FetchAllowed)
 	case *wire.Fact_UsageNoted:
 		return a.noteUsage(kind.UsageNoted)
+	case *wire.Fact_DashboardNamed:
+		return put(a, disk.PrefixDashboard, a.dashboards, presentDashboard, kind.DashboardNamed)
 	case *wire.Fact_FarmDivided:
 		return a.divide(kind.FarmDivided)
 	case *wire.Fact_StepStopped:

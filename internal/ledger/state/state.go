@@ -56,6 +56,7 @@ type State struct {
 	cells        map[string]*wire.CellTable
 	posts        map[string]*wire.CellPost
 	mirrors      map[string]*wire.FetchAllowed
+	dashboards   map[string]*wire.DashboardNamed
 }
 
 // New returns the state on a disk. Load comes next.
@@ -102,6 +103,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixCells, &s.cells),
 		loadTable(s.disk, disk.PrefixPost, &s.posts),
 		loadTable(s.disk, disk.PrefixMirrors, &s.mirrors),
+		loadTable(s.disk, disk.PrefixDashboard, &s.dashboards),
 	)
 }
 

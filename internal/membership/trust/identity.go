@@ -24,6 +24,8 @@ const (
 	RoleBuilder   Role = "builder"
 	RoleGateway   Role = "gateway"
 	RoleUser      Role = "user"
+	// RoleViewer is a user who may only read, as a shared dashboard does.
+	RoleViewer Role = "viewer"
 	// RoleCI is a user whose own Go builds others may rely on.
 	RoleCI Role = "ci"
 	// RoleAdmin is a user who may act for others.
@@ -35,8 +37,8 @@ const (
 // IsNode reports whether the role is that of a cluster's process, not a person's.
 func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder || r == RoleGateway }
 
-// IsUser reports whether the role has all that is granted to users.
-func (r Role) IsUser() bool { return r == RoleUser || r == RoleCI || r == RoleAdmin }
+// IsUser reports whether the role has what is granted to users. A viewer has only the part of that which reads.
+func (r Role) IsUser() bool { return r == RoleViewer || r == RoleUser || r == RoleCI || r == RoleAdmin }
 
 // SharesGoResults reports whether the role may write Go's shared build cache.
 func (r Role) SharesGoResults() bool { return r == RoleCI || r == RoleAdmin }
