@@ -174,6 +174,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 				message, spoke = b.table.Next(), time.Now()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
 				message.State.Uptime, message.State.Busy = time.Since(b.born).Microseconds(), processors.busy
+				message.State.Stolen = processors.stolen()
 				message.Logs, b.excerpts = b.excerpts, nil
 				message.Rot, message.State.StepMemory = b.rotMessage(), b.stepMemory
 			}
@@ -191,9 +192,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 		case <-tick:
 			due, tick = !b.leaderIsNarrow() || time.Since(spoke) >= narrowHeartbeat, beat.After(heartbeat)
 			traffic.sample()
-			if processors.busy = 0; !idle { // a thousand idle builders may share one machine
-				processors.sample()
-			}
+			processors.tick(idle)
 		case <-ctx.Done():
 			return
 		}

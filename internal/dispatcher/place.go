@@ -72,6 +72,7 @@ func (as *assigner) placeFirst(t *task, s *share, u urgency, ahead int) (b *buil
 		options.Another = &previous.Builder // all that a build waits for is likely to need its last outputs
 	}
 	if u.stake > 0 {
+		options.Exposed = exposure(t.usual)
 		as.weighRisk(&options, t.pool, u.stake, max(s.Build.added, as.now-proofLasts))
 	}
 	chosen, wait := as.placer.Choose(as.describe(t), options)
@@ -126,6 +127,7 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 		options := es.options(&task{pool: p, need: needOf(hint.Command)})
 		options.Another = options.Any() // a booking leaves the emptiest as it is
 		name := step.FullName(hint.Route, hint.Name)
+		options.Exposed = exposure(es.likes.Usual(likes.Of(name, string(hint.Command))))
 		b.bookings[name] = es.placer.Anticipate(es.placer.Describe(name, string(hint.Command), hint.Inputs), b.bookings[name], options)
 	}
 }

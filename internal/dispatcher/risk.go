@@ -21,6 +21,9 @@ const (
 	leastStaked = 15 * time.Millisecond
 	// busyCost is what a step loses in staging and storing if it finds no processor free.
 	busyCost = 100 * time.Millisecond
+	// Of a step on a builder that drags, its staging and storing are exposed, which take about aroundRun, and its run.
+	// But mostExposed bounds that: a long step would otherwise fetch gigabytes for the sake of a few percent.
+	aroundRun, mostExposed = 200 * time.Millisecond, 2 * time.Second
 	// maxProven bounds the builders that are considered for having ended a run on time.
 	maxProven = 4
 	// proofLasts is how far back a long build looks.
@@ -46,6 +49,9 @@ func (t *task) stake(slack time.Duration) time.Duration {
 	}
 	return max(min((slowFactor-1)*t.usual, 2*t.usual+overdueMargin)-slack, 0)
 }
+
+// exposure returns placement.Options.Exposed for a critical step that usually runs for so long.
+func exposure(usual time.Duration) time.Duration { return min(usual+aroundRun, mostExposed) }
 
 func (tm *term) weighRisk(options *placement.Options, p *pool, stake, since time.Duration) {
 	options.Proven = p.Work.proven

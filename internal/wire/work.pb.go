@@ -398,6 +398,7 @@ type BuilderState struct {
 	Memory        int64   `protobuf:"varint,141,opt,name=memory,proto3" json:"memory,omitempty"`                           // that its steps may use together; 0 for no bound
 	StepMemory    int64   `protobuf:"varint,143,opt,name=step_memory,json=stepMemory,proto3" json:"step_memory,omitempty"` // that one step may use; 0 for no other bound
 	Busy          float32 `protobuf:"fixed32,142,opt,name=busy,proto3" json:"busy,omitempty"`                              // the part of its processors' time that any program has lately used
+	Stolen        float32 `protobuf:"fixed32,144,opt,name=stolen,proto3" json:"stolen,omitempty"`                          // the part of the processor time that its virtual machine has lately wanted, and its host withheld
 	Machine       uint64  `protobuf:"fixed64,160,opt,name=machine,proto3" json:"machine,omitempty"`                        // the same for builders that share a kernel, and so likely a link and a disk; 0 if unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -548,6 +549,13 @@ func (x *BuilderState) GetStepMemory() int64 {
 func (x *BuilderState) GetBusy() float32 {
 	if x != nil {
 		return x.Busy
+	}
+	return 0
+}
+
+func (x *BuilderState) GetStolen() float32 {
+	if x != nil {
+		return x.Stolen
 	}
 	return 0
 }
@@ -1735,7 +1743,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xef\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\x88\x04\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1759,7 +1767,8 @@ const file_work_proto_rawDesc = "" +
 	"\x06memory\x18\x8d\x01 \x01(\x03R\x06memory\x12 \n" +
 	"\vstep_memory\x18\x8f\x01 \x01(\x03R\n" +
 	"stepMemory\x12\x13\n" +
-	"\x04busy\x18\x8e\x01 \x01(\x02R\x04busy\x12\x19\n" +
+	"\x04busy\x18\x8e\x01 \x01(\x02R\x04busy\x12\x17\n" +
+	"\x06stolen\x18\x90\x01 \x01(\x02R\x06stolen\x12\x19\n" +
 	"\amachine\x18\xa0\x01 \x01(\x06R\amachine\"\xe5\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +

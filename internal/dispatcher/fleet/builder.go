@@ -31,6 +31,7 @@ type Builder[B, P any] struct {
 	// Saturated is for how long in all they have been full.
 	Saturated time.Duration
 
+	stolen      float64           // see wire.BuilderState
 	seen        *wire.BuilderSeen // as last proposed
 	admittedAs  string
 	expected    bool // was up under the last leader, and is not back yet
@@ -224,7 +225,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.credit.restsUntil = 0
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
-	b.Busy = float64(state.GetBusy())
+	b.Busy, b.stolen = float64(state.GetBusy()), float64(state.GetStolen())
 	f.placer.SetMachine(&b.Builder, state.GetMachine())
 	f.noteUptime(b, time.Duration(state.GetUptime())*time.Microsecond)
 	image := wire.ToDigest(state.GetImage())

@@ -169,6 +169,7 @@ func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	for _, b := range p.Members {
 		b.punctuality.fade(f.now, elapsed)
 		b.punctuality.compare(f.now, p.slowness)
+		b.Drag = f.dragOf(b)
 		if !b.punctuality.outlier && !b.starved && !b.Suspect() && !b.Impaired() {
 			sound, widestSound = sound+1, max(widestSound, b.Slots)
 		}

@@ -105,7 +105,7 @@ func (p *Placer) book(s *Step, o Options) *Booking {
 	var bestCost time.Duration
 	p.candidates(s, o, func(b *Builder) {
 		cost := p.fetchCost(s, b)/aheadDiscount + p.timeToStage(b, b.load+b.bookedLoad) + b.fullness(b.Promised())
-		if 2*b.bookings >= b.Slots {
+		if cost += o.lossToDrag(b); 2*b.bookings >= b.Slots {
 			cost += time.Minute
 		}
 		if s.bulky() {

@@ -19,6 +19,8 @@ const (
 type Builder struct {
 	Name               string
 	Slots, Used, Cores int
+	// Drag is the part by which work is expected to take longer there than on a calm machine. It is mostly 0.
+	Drag float64
 
 	machine    *machine // or nil
 	bit        int

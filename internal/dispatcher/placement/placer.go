@@ -18,7 +18,7 @@ const (
 	partBytes = 512
 	// maxCandidates bounds the builders that are considered for holding single files.
 	maxCandidates = 32
-	// coldCandidates is how many are drawn for a bulky step, so that it finds a machine that has few others.
+	// coldCandidates is how many are drawn for a step that seeks a calm machine, or one with few bulky steps.
 	coldCandidates = 8
 	// maxLine bounds the steps that wait for one builder or another while slots are free elsewhere.
 	maxLine = 256
@@ -63,16 +63,23 @@ type Options struct {
 	Suits, Fits func(*Builder) bool
 	// Emptiest is the builder with the most free slots, and Another is one more to consider. Each may be nil.
 	Emptiest, Another *Builder
-	// Any, if set, returns some builder, and another at each call. A bulky step considers several.
+	// Any, if set, returns some builder, and another at each call. A bulky step considers several, and so does one
+	// that is exposed while another drags.
 	Any func() *Builder
 	// Risk, if set, is what the step is expected to lose in case a builder is slow. Proven are more to consider.
 	Risk   func(*Builder) time.Duration
 	Proven []*Builder
+	// Exposed is how much of the step's time would hold up its build if a builder dragged; 0 if it has slack.
+	Exposed time.Duration
 	// Waited is how long the step has waited for a better builder, and Ahead how many others do so before it.
 	Waited time.Duration
 	Ahead  int
 	// MeanRun is how long a step holds a slot.
 	MeanRun time.Duration
+}
+
+func (o *Options) lossToDrag(b *Builder) time.Duration {
+	return time.Duration(b.Drag * float64(o.Exposed))
 }
 
 // Choose returns the builder on which s would be held up least, or nil if none of those that it
@@ -82,9 +89,9 @@ func (p *Placer) Choose(s *Step, o Options) (best *Builder, wait bool) {
 	var bestCost, fullBestCost time.Duration
 	fullSlots := 0
 	p.candidates(s, o, func(b *Builder) {
-		var risk time.Duration
+		risk := o.lossToDrag(b)
 		if o.Risk != nil {
-			risk = o.Risk(b)
+			risk += o.Risk(b)
 		}
 		switch fits := o.Fits(b); {
 		case fits:
@@ -112,10 +119,11 @@ func (p *Placer) Choose(s *Step, o Options) (best *Builder, wait bool) {
 // candidates visits, once each, the builders that suit s and may be its best. Ties go to the first.
 func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 	p.serial++
-	offered := 0
+	offered, drags := 0, false
 	offer := func(b *Builder) {
 		if b != nil && b.offered != p.serial {
 			if b.offered, offered = p.serial, offered+1; o.Suits(b) {
+				drags = drags || o.lossToDrag(b) > 0
 				visit(b)
 			}
 		}
@@ -143,6 +151,11 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 	offer(o.Emptiest)
 	for _, b := range o.Proven {
 		offer(b)
+	}
+	for i := 0; o.Any != nil && drags && i < coldCandidates; i++ {
+		b := o.Any()
+		offer(b)
+		drags = b.Drag > 0
 	}
 }
 

@@ -1,0 +1,72 @@
+package dispatcher_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func (f *farm) busyBuilder() *builder {
+	return f.builders[slices.IndexFunc(f.builders, func(b *builder) bool { return len(b.running) > 0 })]
+}
+
+// A step returns to its last builder, unless that has come to drag.
+func TestACriticalStepLeavesABuilderThatDrags(t *testing.T) {
+	for name, c := range map[string]struct {
+		strike func(f *farm, b *builder)
+		leaves bool
+	}{
+		"the usual steal": {func(_ *farm, b *builder) { b.state.Stolen = 0.04 }, false},
+		"a crowded host":  {func(_ *farm, b *builder) { b.state.Stolen = 0.27 }, true},
+		"all hosts alike": {func(f *farm, _ *builder) {
+			for _, b := range f.builders {
+				b.state.Stolen = 0.27
+			}
+		}, false},
+		"a stall": {func(f *farm, b *builder) {
+			b.silent = true
+			f.pass(1500 * time.Millisecond)
+			b.silent = false
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			for i := range 40 {
+				f.addBuilder(strconv.Itoa(i), 8)
+			}
+			f.pass(time.Second)
+			f.submit("first", "u", version("configure", "first"))
+			last := f.busyBuilder()
+			f.finish(6*time.Second, last)
+			c.strike(f, last)
+			f.pass(time.Second)
+			if f.submit("second", "u", version("configure", "second")); f.busyBuilder() != last != c.leaves {
+				t.Errorf("it ran on %s, and runs on %s", last.name, f.busyBuilder().name)
+			}
+		})
+	}
+}
+
+func TestLinksAreBookedOnCalmMachines(t *testing.T) {
+	f := newFarm(t)
+	for i := range 100 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Stolen = 0.3 * float32(i%2)
+	}
+	f.pass(time.Second)
+	f.submit("build", "u")
+	for i := range 20 {
+		link := wide("link"+strconv.Itoa(i), 1)
+		library := content.File(content.Ref{Digest: content.Sum([]byte(link.Name)), Size: 3 << 20}, false)
+		inputs := []content.Mount{{Path: "library", Node: library}}
+		f.Expect("build", []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: inputs}})
+	}
+	f.flush()
+	fetchers := f.finishPrefetches()
+	if len(fetchers) == 0 || slices.ContainsFunc(fetchers, func(b *builder) bool { return b.state.GetStolen() > 0 }) {
+		t.Errorf("%d builders fetch, or some on crowded hosts", len(fetchers))
+	}
+}
