@@ -65,6 +65,7 @@ type builder struct {
 	monitor       health.Monitor
 	backlog       func() time.Duration // of the connection to the leader
 	hasBadLink    func() bool          // to the cache
+	lookAtLinks   func(doubtful bool)
 	watcher       systemWatcher
 	noting        sync.Mutex // held from reading the system until the table has its image
 	savingRots    sync.Mutex
@@ -124,7 +125,7 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	}
 	b := newBuilder(config, store, watcher)
 	b.backlog, b.hasBadLink = link.Backlog, store.HasBadLink
-	b.link = link
+	b.link, b.lookAtLinks = link, b.watchLinks(store)
 	go resetWhenStuck(ctx, link)
 	go b.stopStepsWhileRefused(ctx)
 	go func() {
@@ -140,6 +141,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, priority.Processors), jobs: map[leases.Name]*job{},
 		backlog: func() time.Duration { return 0 }, hasBadLink: func() bool { return false }, watcher: watcher,
+		lookAtLinks: func(bool) {},
 	}
 	b.executor = execute.Config{
 		Dir: config.Dir, CacheBytes: config.CacheBytes, System: watcher.Current,

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -46,8 +47,9 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 // judge keeps the builder's state in step with its monitor, until ctx ends.
 func (b *builder) judge(ctx context.Context) {
 	for pause(ctx, beat.Until(health.TickInterval)) {
-		verdict := b.monitor.Tick(b.backlog())
 		doubtful := b.monitor.InDoubt()
+		b.lookAtLinks(doubtful)
+		verdict := b.monitor.Tick(b.backlog())
 		if doubtful {
 			signal(b.doubts, struct{}{})
 		}
@@ -66,6 +68,22 @@ func (b *builder) judge(ctx context.Context) {
 			}
 			b.verdict = verdict
 		})
+	}
+}
+
+// watchLinks returns a function that tells the monitor what the kernel has seen. It looks at the connection to each cache
+// node only while a transfer is in doubt.
+func (b *builder) watchLinks(store *cache.Client) func(doubtful bool) {
+	var last int64
+	return func(doubtful bool) {
+		b.monitor.SawRoundTrip(b.link.RoundTrip())
+		var received int64
+		if doubtful {
+			if received = store.Received(); last > 0 {
+				b.monitor.SawBytes(received - last)
+			}
+		}
+		last = received
 	}
 }
 

@@ -45,6 +45,7 @@ type Client struct {
 	gateways  atomic.Bool             // a node has said that they share a bucket
 	quickest  atomic.Pointer[[]*node] // to answer Reachable
 	reading   atomic.Int64            // large blobs
+	spares    spares
 	latest    atomic.Pointer[view]
 	mu        sync.Mutex // for making a view
 	connected map[string]*node

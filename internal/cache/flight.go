@@ -45,9 +45,12 @@ type flight struct {
 	retry   bool // the round's last request to node failed
 	gained  bool // the last request to node has left it with more of a large blob than ever
 	timely  bool // the round had not yet lost patience when it began
+	doubled bool // the budget of spares has paid for its stand-in
 	weight  int64
 	cancel  context.CancelFunc
 	ended   context.Context
+
+	odometers []*odometer // of node and then the other owners, if it reads over freeBytes
 
 	pace    *pace         // of node
 	rivals  []*pace       // of the other owners of its first blob

@@ -15,3 +15,19 @@ func (c *Client) HasBadLink() bool {
 		return n.connection.LosesPackets() || n.connection.RoundTrip() >= cloggedRoundTrip
 	})
 }
+
+// arrived is a measure of the bytes that the present connection has brought. Behind a lost packet, a busy connection brings
+// none in order for seconds. So those that came ahead of their turn count at once, and again in their turn.
+func (n *node) arrived() int64 {
+	const packetBytes = 1400
+	bytes, early := n.connection.Received()
+	return bytes + early*packetBytes
+}
+
+// Received is a measure of the bytes that the present connections to the nodes have brought.
+func (c *Client) Received() (bytes int64) {
+	for _, n := range c.latest.Load().all.nodes {
+		bytes += n.arrived()
+	}
+	return bytes
+}

@@ -61,6 +61,13 @@ func (p *pace) withdraw(waited time.Duration) {
 	p.observe(max(waited, p.mean))
 }
 
+// sharers returns among how many requests the node's link is divided, which is at least one.
+func (p *pace) sharers() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.pending, 1)
+}
+
 type health uint8
 
 const (

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -134,8 +135,12 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 	if content.AwaitsProof(ctx) {
 		r.idle = g.waitedFor(c.patience)
 	}
-	for _, suspect := range g.suspects() {
+	suspects := g.suspects()
+	for _, suspect := range suspects {
 		r.state.Slow(suspect)
+	}
+	if len(suspects) > 0 && r.state.BeginsAtSlow() && !c.mayAskTwice(q.readBytes()) {
+		r.state.PutSlowLast()
 	}
 	err := r.run(ctx)
 	lacking := func(o outcome[T]) bool { return !o.held }
@@ -145,13 +150,21 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 	}
 	close(r.over)
 	for f := range r.flights {
-		if err != nil || q.revocable && f.weight > bulkyWeight {
+		if c.settle(f); err != nil || q.revocable && f.weight > bulkyWeight {
 			f.cancel()
 		} else {
 			f.abandon()
 		}
 	}
 	return r.outcomes, err
+}
+
+// readBytes returns the bytes that the answers bring in, if each blob is asked for once.
+func (q question[T]) readBytes() (bytes int64) {
+	for i := 0; q.goal == quorum.Find && q.weight != nil && i < len(q.refs); i++ {
+		bytes += q.weight(q.refs[i])
+	}
+	return bytes
 }
 
 func (r *round[T]) run(ctx context.Context) error {
@@ -227,11 +240,17 @@ func (r *round[T]) launch(request quorum.Request) {
 	if f.goal = r.goal; r.goal == quorum.WriteOnce {
 		f.grace = bucketGrace
 	}
+	if f.readBytes() > freeBytes {
+		f.odometers = append(make([]*odometer, 0, placement.Owners), newOdometer(f.node, f.start))
+	}
 	f.pace = &f.node.paces[r.goal]
 	f.pace.begin(f.start)
 	for _, owner := range r.state.Owners(request.Blobs[0]) {
 		if owner != request.Node {
 			f.rivals = append(f.rivals, &r.nodes[owner].paces[r.goal])
+			if f.odometers != nil {
+				f.odometers = append(f.odometers, newOdometer(r.nodes[owner], f.start))
+			}
 		}
 	}
 	f.ended, f.cancel = context.WithCancel(r.client.alive)
@@ -286,6 +305,9 @@ func (r *round[T]) land(l landing[T]) error {
 	if l.err != nil {
 		r.state.Fail(f.Request)
 		return r.hopeless(l.err)
+	}
+	if f.readBytes() > 0 && !f.doubled {
+		r.client.spares.give(f.readBytes() / sparePer)
 	}
 	r.quiet, r.unread = 0, r.unread || l.answer.unread
 	relied := false
@@ -352,9 +374,10 @@ func (r *round[T]) advance(tick time.Duration) {
 			f.node.keepPulse()
 		}
 		if f.overdue(now, standIns) {
-			f.node.suspect.Store(true)
-			r.state.Slow(f.Node)
-			standIns = r.state.Overdue()
+			if f.node.suspect.Store(true); r.client.mayStandIn(f, now) {
+				r.state.Slow(f.Node)
+				standIns = r.state.Overdue()
+			}
 		}
 	}
 	r.callOffStandIns(now)

@@ -33,6 +33,9 @@ const (
 	slowProbes                = 3
 	queuedProbe, distantProbe = 75 * time.Millisecond, 200 * time.Millisecond
 
+	// A link to the scheduler is clear if the kernel's round trip is below this, which covers a delayed acknowledgement.
+	clearRoundTrip = 50 * time.Millisecond
+
 	// Bytes a second. At ampleRate the link is good, however full.
 	ampleRate, trickleRate = 32 << 20, 4 << 20
 	// minFileBytes is what a small file counts as, since it takes as long.
@@ -73,6 +76,8 @@ type Monitor struct {
 	overloadEnds int                     // a tick
 	badLinkEnds  int                     // the same for a bad link
 	fullUntil    int                     // the tick up to which outputs count as filling the uplink
+	clearUntil   int                     // the same for a link to the scheduler that is clear
+	flowsUntil   int                     // and for bytes that come from the cache
 	lastEnded    int                     // the tick in which a step last did
 	pending      [operations]map[int]int // how many of them began at each tick
 	movedBy      [overdueTicks]int64     // at each of the last ticks
@@ -137,6 +142,26 @@ func (m *Monitor) SawBadLink() {
 	m.badLinkEnds = m.tick + overloadTicks
 }
 
+// SawRoundTrip notes the kernel's round trip to the scheduler, before a Tick. That crosses the builder's own link too.
+// So while it is short, a slow probe has waited for a processor, or for the cache nodes, as it would on any builder.
+func (m *Monitor) SawRoundTrip(roundTrip time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if roundTrip > 0 && roundTrip < clearRoundTrip {
+		m.clearUntil = m.tick + 1
+	}
+}
+
+// SawBytes notes what the kernel has had from the cache nodes since the last call. On a slow link, that is long before a
+// file has come. Probes alone bring less than a small file.
+func (m *Monitor) SawBytes(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if bytes >= minFileBytes {
+		m.flowsUntil = m.tick + overdueTicks
+	}
+}
+
 // GaveBack notes that steps were given up. A link that is only slow can look like a cut, so that counts too.
 func (m *Monitor) GaveBack() {
 	m.mu.Lock()
@@ -174,8 +199,11 @@ func (m *Monitor) Tick(backlog time.Duration) Verdict {
 	}
 	full := m.tick < m.fullUntil && upload > 0
 	uploads := full || upload >= slowUpload
+	if m.tick <= m.clearUntil && backlog == 0 {
+		quickest = 0
+	}
 	switch queued := quickest >= queuedProbe; {
-	case probe >= overdueTicks && rate == 0:
+	case probe >= overdueTicks && rate == 0 && m.tick > m.flowsUntil:
 		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severe, Uploads: uploads}
 	case disk >= overdueTicks:
 		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severe && m.tick-m.lastEnded >= overdueTicks}

@@ -157,3 +157,33 @@ func TestAFullUplinkIsToldAtOnceButOnlyOnTwoSigns(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderWithASoundLinkTakesNoBlameForSlowProbes(t *testing.T) {
+	for name, c := range map[string]struct {
+		roundTrip time.Duration
+		bytes     int64 // in each tick
+		waiting   []Operation
+		want      string
+	}{
+		"it is starved":               {time.Millisecond, 0, nil, ""},
+		"the cache's links are full":  {time.Millisecond, minFileBytes, []Operation{Fetch, Probe}, ""},
+		"its own link is full":        {time.Second, minFileBytes, []Operation{Fetch, Probe}, "its link to the cache is slow"},
+		"it has no scheduler":         {0, 0, nil, "its link to the cache is slow"},
+		"only one cache node answers": {time.Millisecond, 200, []Operation{Probe}, "it cannot reach the cache"},
+	} {
+		var m Monitor
+		for _, operation := range c.waiting {
+			m.Begin(operation)
+		}
+		var got Verdict
+		for range severeTicks {
+			m.Probed(time.Second)
+			m.SawRoundTrip(c.roundTrip)
+			m.SawBytes(c.bytes)
+			got = m.Tick(0)
+		}
+		if got.Impairment != c.want {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}

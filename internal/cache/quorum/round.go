@@ -14,6 +14,7 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -137,6 +138,23 @@ func (r *Round) Prefer(near func(node int) bool) {
 		if at := slices.IndexFunc(owners, near); at > 0 {
 			owners[0], owners[at] = owners[at], owners[0]
 		}
+	}
+}
+
+// BeginsAtSlow reports whether a Find would ask a slow node first for some blob, and so another beside it.
+func (r *Round) BeginsAtSlow() bool {
+	for blob := 0; r.goal == Find && blob < r.blobs(); blob++ {
+		if r.health[r.Owners(blob)[0]] == slow {
+			return true
+		}
+	}
+	return false
+}
+
+// PutSlowLast has a Find ask a blob's slow owners only after its others. Call it before Next.
+func (r *Round) PutSlowLast() {
+	for blob := range r.blobs() {
+		slices.SortStableFunc(r.Owners(blob), func(a, b int) int { return cmp.Compare(r.health[a], r.health[b]) })
 	}
 }
 

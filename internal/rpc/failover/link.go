@@ -196,6 +196,14 @@ func (l *Link) Backlog() time.Duration {
 	return 0
 }
 
+// RoundTrip is that of the same path, or 0.
+func (l *Link) RoundTrip() time.Duration {
+	if path := l.directPath(); path != nil {
+		return path.RoundTrip()
+	}
+	return 0
+}
+
 // ResetIfStuck breaks that path if its Backlog is that long, unless the link at its far end is narrow.
 func (l *Link) ResetIfStuck(backlog time.Duration) {
 	if path := l.directPath(); path != nil && path.Backlog() >= backlog && !l.LeaderIsNarrow() {
