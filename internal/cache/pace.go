@@ -61,6 +61,12 @@ func (p *pace) withdraw(waited time.Duration) {
 	p.observe(max(waited, p.mean))
 }
 
+func (p *pace) isIdle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pending == 0
+}
+
 // sharers returns among how many requests the node's link is divided, which is at least one.
 func (p *pace) sharers() int {
 	p.mu.Lock()

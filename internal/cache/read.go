@@ -111,7 +111,7 @@ func (c *Client) readFromNodes(
 	ctx context.Context, refs []content.Ref, index int64, how manner,
 ) ([]outcome[[]byte], error) {
 	return question[[]byte]{
-		goal: quorum.Find, refs: refs, turn: int(index), revocable: true,
+		goal: quorum.Find, refs: refs, turn: int(index), revocable: true, urgent: content.IsUrgent(ctx),
 		weight: func(ref content.Ref) int64 { return int64(chunk.Length(ref.Size, index)) },
 		ask: func(ctx context.Context, f *flight) (answer[[]byte], error) {
 			asked := pick(refs, f.Blobs)

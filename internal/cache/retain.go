@@ -48,7 +48,7 @@ func (c *Client) rewrite(ctx context.Context, batch []content.Ref, receipts *rec
 			go func() { writer.CloseWithError(c.Copy(ctx, ref, writer)) }()
 			return reader, nil
 		}})
-		return c.write(ctx, &bundle, batch, receipts)
+		return c.write(ctx, &bundle, batch, false, receipts)
 	}
 	fetching := c.Fetch(ctx, batch, func(_ content.Ref, data []byte) error {
 		bundle.Add(content.BytesBlob(data))
@@ -56,7 +56,7 @@ func (c *Client) rewrite(ctx context.Context, batch []content.Ref, receipts *rec
 	})
 	found := slices.DeleteFunc(slices.Clone(batch), func(ref content.Ref) bool { return bundle.Get(ref.Digest) == nil })
 	if len(found) > 0 {
-		if err := c.write(ctx, &bundle, found, receipts); err != nil {
+		if err := c.write(ctx, &bundle, found, false, receipts); err != nil {
 			return err
 		}
 	}

@@ -57,6 +57,8 @@ type question[T any] struct {
 	ask func(ctx context.Context, f *flight) (answer[T], error)
 	// revocable says that a request's bytes move only once the node gets to it.
 	revocable bool
+	// urgent says that a spare request is worth its cost.
+	urgent bool
 	// receipts, if not nil, collects the nodes whose yes was relied on.
 	receipts *receipts
 }
@@ -142,6 +144,9 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 	if len(suspects) > 0 && r.state.BeginsAtSlow() && !c.mayAskTwice(q.readBytes()) {
 		r.state.PutSlowLast()
 	}
+	if q.urgent {
+		r.askSpare()
+	}
 	err := r.run(ctx)
 	lacking := func(o outcome[T]) bool { return !o.held }
 	if err == nil && r.unread && r.state.Presumption != nil && slices.ContainsFunc(r.outcomes, lacking) {
@@ -150,7 +155,7 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 	}
 	close(r.over)
 	for f := range r.flights {
-		if c.settle(f); err != nil || q.revocable && f.weight > bulkyWeight {
+		if c.settle(f); err != nil || q.revocable && f.weight > bulkyWeight && (!q.urgent || q.goal != quorum.Write) {
 			f.cancel()
 		} else {
 			f.abandon()
@@ -373,11 +378,13 @@ func (r *round[T]) advance(tick time.Duration) {
 		} else if f.mayClog() {
 			f.node.keepPulse()
 		}
-		if f.overdue(now, standIns) {
-			if f.node.suspect.Store(true); r.client.mayStandIn(f, now) {
-				r.state.Slow(f.Node)
-				standIns = r.state.Overdue()
-			}
+		overdue := f.overdue(now, standIns)
+		if overdue {
+			f.node.suspect.Store(true)
+		}
+		if (overdue || r.hasNotBegun(f, now)) && r.client.mayStandIn(f, now) {
+			r.state.Slow(f.Node)
+			standIns = r.state.Overdue()
 		}
 	}
 	r.callOffStandIns(now)

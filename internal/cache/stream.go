@@ -29,6 +29,8 @@ const (
 // A largeBlob is one that is being sent to several nodes.
 type largeBlob struct {
 	*content.Blob
+	early    bool // its packing does not wait for a go-ahead
+	begun    sync.Once
 	mu       sync.Mutex
 	packings [sharedPackings]packing // by index, modulo their number
 	reached  map[*node]int64         // the most that each has had of earlier tries
@@ -65,6 +67,27 @@ func (b *largeBlob) pack(index int, plain []byte) (frame func() []byte) {
 	return shared.frame
 }
 
+// packFirst begins to pack the first chunks. If they cannot be read, a stream meets that too.
+func (b *largeBlob) packFirst() {
+	reader, err := b.Open()
+	if err != nil {
+		return
+	}
+	defer reader.Close()
+	for index := range min(packAhead, int(chunk.Count(b.Size))) {
+		buffer := chunk.Buffer()
+		n, _ := fill(reader, buffer)
+		if n != chunk.Length(b.Size, int64(index)) {
+			return
+		}
+		frame := b.pack(index, buffer[:n])
+		go func() {
+			frame()
+			chunk.Recycle(buffer)
+		}()
+	}
+}
+
 // stream sends a large blob to one node, once that gives the go-ahead. Each node
 // has its own reader, so none holds up another. It goes on from where the node says, which checks the digest.
 func stream(ctx context.Context, f *flight, blob *largeBlob, first *wire.WriteLargeRequest) (*wire.WriteResponse, error) {
@@ -79,7 +102,9 @@ func stream(ctx context.Context, f *flight, blob *largeBlob, first *wire.WriteLa
 		return nil, err
 	}
 	// Send and Header fail once the node has answered, and CloseAndRecv then has that answer.
-	_ = call.Send(first)
+	if _ = call.Send(first); blob.early {
+		blob.begun.Do(blob.packFirst)
+	}
 	header, _ := call.Header()
 	if offset, asks := chunk.IsGoAhead(header); asks {
 		f.gained = blob.reach(f.node, offset)

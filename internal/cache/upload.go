@@ -67,6 +67,7 @@ type upload struct {
 	thorough bool
 	receipts receipts
 	sent     atomic.Int64 // blobs
+	bytes    atomic.Int64 // of those, if it is urgent
 
 	marked  map[content.Digest]bool // has the trees that were asked about
 	trees   []content.Digest        // not known to be whole
@@ -182,12 +183,13 @@ func distinct(refs []content.Ref) []content.Ref {
 }
 
 // isLight reports whether refs are worth sending blind.
-func isLight(refs []content.Ref) bool {
-	var bytes int64
+func isLight(refs []content.Ref) bool { return worthSendingBlind(len(refs), sizeOf(refs)) }
+
+func sizeOf(refs []content.Ref) (bytes int64) {
 	for _, ref := range refs {
 		bytes += ref.Size
 	}
-	return worthSendingBlind(len(refs), bytes)
+	return bytes
 }
 
 func worthSendingBlind(blobs int, bytes int64) bool {
@@ -225,7 +227,12 @@ func (u *upload) missing(ctx context.Context, refs []content.Ref) ([]content.Ref
 
 func (u *upload) write(ctx context.Context, refs []content.Ref) error {
 	u.sent.Add(int64(len(refs)))
-	return u.client.write(ctx, u.bundle, refs, &u.receipts)
+	spareBytes := int64(spareSourceBytes)
+	if u.bundle.Fresh {
+		spareBytes = spareOutputBytes
+	}
+	urgent := content.IsUrgent(ctx) && u.bytes.Add(sizeOf(refs)) <= spareBytes
+	return u.client.write(ctx, u.bundle, refs, urgent, &u.receipts)
 }
 
 // receipts is a set that is safe for concurrent use.

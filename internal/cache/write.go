@@ -40,14 +40,16 @@ func refusesWhenFull(ctx context.Context) bool { return ctx.Value(refusalKey{}) 
 
 // write makes one batch durable. Two gateways would only get in each other's way in their
 // bucket, so one writes, and the receipts come from a quorum that finds the blobs there.
-func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
+func (c *Client) write(
+	ctx context.Context, bundle *content.Bundle, refs []content.Ref, urgent bool, receipts *receipts,
+) error {
 	if !c.gateways.Load() {
-		if err := c.deliver(ctx, quorum.Write, bundle, refs, receipts); !errors.Is(err, chunk.ErrWriteOnce) {
+		if err := c.deliver(ctx, quorum.Write, bundle, refs, urgent, receipts); !errors.Is(err, chunk.ErrWriteOnce) {
 			return err
 		}
 		c.gateways.Store(true)
 	}
-	if err := c.deliver(ctx, quorum.WriteOnce, bundle, refs, nil); err != nil {
+	if err := c.deliver(ctx, quorum.WriteOnce, bundle, refs, false, nil); err != nil {
 		return err
 	}
 	absent, err := c.absent(ctx, refs, scrutiny{}, receipts)
@@ -57,16 +59,18 @@ func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []conte
 	return err
 }
 
-func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
+func (c *Client) deliver(
+	ctx context.Context, goal quorum.Goal, bundle *content.Bundle, refs []content.Ref, urgent bool, receipts *receipts,
+) error {
 	once, refusable, terms := goal == quorum.WriteOnce, refusesWhenFull(ctx), content.TermsOf(ctx)
 	user, backdate := []byte(terms.User), uint32(terms.Backdate)
 	q := question[struct{}]{
-		goal: goal, refs: refs, receipts: receipts,
+		goal: goal, refs: refs, urgent: urgent, receipts: receipts,
 		weight: func(ref content.Ref) int64 { return min(ref.Size, batchBytes) },
 	}
 	if chunk.Large(refs[0].Size) {
 		blob, upload := &largeBlob{Blob: bundle.Get(refs[0].Digest), reached: map[*node]int64{}}, max(rand.Uint64(), 1)
-		q.revocable = true
+		q.revocable, blob.early = true, urgent
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{
 				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk, Refusable: refusable, User: user,

@@ -167,7 +167,7 @@ func (s *Sealed) upload(ctx context.Context, store content.Store) (*content.Uplo
 			}
 			return nil, err
 		}
-		upload, err := store.Upload(ctx, s.bundle, []content.Ref{s.recipe})
+		upload, err := store.Upload(content.Urgently(ctx), s.bundle, []content.Ref{s.recipe})
 		if err == nil {
 			var consistent bool
 			if upload.Receipts, consistent = content.MergeReceipts(append(adopted, upload.Receipts...)); consistent {

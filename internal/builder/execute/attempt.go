@@ -75,6 +75,9 @@ type Hooks struct {
 // bulkNice is that of the steps of a build that holds a thousand slots.
 const bulkNice = 15
 
+// urgentNice is that of the steps that have no slack, in a build that holds about a hundred slots.
+const urgentNice = 8
+
 func call(hook func()) {
 	if hook != nil {
 		hook()
@@ -92,6 +95,9 @@ func (e *Executor) runFrom(ctx context.Context, task *step.Task, hooks Hooks, ne
 		hooks.Printed = new(steplog.Buffer)
 	}
 	ctx = enclosed.With(priority.With(ctx, task.Nice), task)
+	if task.Nice <= urgentNice && !task.Unhurried {
+		ctx = content.Urgently(ctx)
+	}
 	for ; ; hooks.Printed.Reset() {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, way: next}
 		err := a.run(ctx, task, &log{Buffer: hooks.Printed})

@@ -1,8 +1,12 @@
 package disk
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -11,14 +15,20 @@ import (
 // MaxWaitingBytes bounds the small blobs that wait for the disk. Past it comes ErrBusy.
 const MaxWaitingBytes = 256 << 20
 
+// A disk does only so many operations a second, and a busy node's syncs would take them all. So writes that can wait
+// gather for restFactor times as long as the last commit took, and leave the disk idle for those that cannot.
+const restFactor, longestRest = 8, 10 * time.Millisecond
+
 // A group is the blobs that will share one sync.
 type group struct {
-	blobs  []storage.Blob
-	stamps []content.Stamp // for other blobs, if they are held
-	size   int64           // of blobs
-	full   bool            // only stamps were written
-	done   chan struct{}
-	err    error
+	blobs     []storage.Blob
+	stamps    []content.Stamp // for other blobs, if they are held
+	large     []entry         // whose files are synced, and have their names
+	size      int64           // of blobs
+	full      bool            // only stamps were written
+	done      chan struct{}
+	err       error
+	namingErr error // of large alone
 }
 
 // A committer lets writers gather in a group while the one before is syncing.
@@ -26,7 +36,9 @@ type group struct {
 type committer struct {
 	mu        sync.Mutex
 	gathering *group
-	waiting   atomic.Int64 // bytes, in a group or on their way to one
+	began     time.Time     // the last commit
+	took      time.Duration // the last one that has ended
+	waiting   atomic.Int64  // bytes, in a group or on their way to one
 	syncs     atomic.Int64
 	tally     atomic.Uint64
 	opening   uint64 // the highest tally that the disk can have given before this start
@@ -56,14 +68,14 @@ func (s *Store) Put(blobs []storage.Blob, priority storage.Priority) error {
 	}
 	defer release()
 	if left < bulkBytes && priority == storage.Foreground {
-		return s.join(fresh, nil)
+		return s.join(group{blobs: fresh}, priority)
 	}
 	for len(fresh) > 0 && err == nil {
 		count, bytes := 0, int64(0)
 		for ; count < len(fresh) && (count == 0 || bytes+recordBytes(fresh[count]) <= pieceBytes); count++ {
 			bytes += recordBytes(fresh[count])
 		}
-		err = s.bulk.do(priority, bytes, left, func() error { return s.join(fresh[:count], nil) })
+		err = s.bulk.do(priority, bytes, left, func() error { return s.join(group{blobs: fresh[:count]}, priority) })
 		fresh, left = fresh[count:], left-bytes
 	}
 	return err
@@ -115,39 +127,53 @@ func (s *Store) Keep(stamps []content.Stamp) error {
 		return err
 	}
 	defer release()
-	return s.join(nil, later)
+	return s.join(group{stamps: later}, storage.Foreground)
 }
 
 // join adds to the group that is gathering, and waits for its commit.
-func (s *Store) join(blobs []storage.Blob, stamps []content.Stamp) error {
+func (s *Store) join(part group, priority storage.Priority) error {
 	s.writers.add(1)
 	defer s.writers.add(-1)
 	c := &s.commits
 	c.mu.Lock()
 	g := c.gathering
-	g.blobs, g.stamps = append(g.blobs, blobs...), append(g.stamps, stamps...)
-	for _, blob := range blobs {
+	g.blobs, g.stamps = append(g.blobs, part.blobs...), append(g.stamps, part.stamps...)
+	g.large = append(g.large, part.large...)
+	for _, blob := range part.blobs {
 		g.size += recordBytes(blob)
 	}
+	rest, worthSyncing := min(restFactor*c.took, longestRest)-time.Since(c.began), g.size >= bulkBytes
 	c.mu.Unlock()
 
+	if priority > storage.Foreground && rest > 0 && !worthSyncing {
+		select {
+		case <-g.done:
+		case <-time.After(rest):
+		}
+	}
 	select {
 	case <-g.done:
 	case c.turn <- struct{}{}:
 		c.mu.Lock()
 		mine := c.gathering == g
 		if mine {
-			c.gathering = &group{done: make(chan struct{})}
+			c.gathering, c.began = &group{done: make(chan struct{})}, time.Now()
 		}
 		c.mu.Unlock()
 		if mine {
 			g.err = s.commit(g)
+			c.mu.Lock()
+			c.took = time.Since(c.began)
+			c.mu.Unlock()
 			close(g.done)
 		}
 		<-c.turn
 	}
-	if g.err == nil && g.full && len(blobs) > 0 {
+	switch {
+	case g.err == nil && g.full && len(part.blobs) > 0:
 		return ErrFull
+	case g.err == nil && len(part.large) > 0:
+		return g.namingErr
 	}
 	return g.err
 }
@@ -180,8 +206,12 @@ func (s *Store) sift(blobs []storage.Blob) (fresh []storage.Blob, size int64, er
 
 func (s *Store) commit(g *group) error {
 	fresh, stamps := s.plan(g)
-	if len(fresh) == 0 && len(stamps) == 0 {
+	if len(fresh) == 0 && len(stamps) == 0 && len(g.large) == 0 {
 		return nil
+	}
+	var naming errgroup.Group
+	if len(g.large) > 0 { // a start passes over a record whose file has no name
+		naming.Go(func() error { return s.syncDir(s.largeDir()) })
 	}
 	entries := make([]entry, len(fresh))
 	err := s.appendToPack(func(pack *packWriter) error {
@@ -189,11 +219,17 @@ func (s *Store) commit(g *group) error {
 			entries[i] = pack.addBlob(blob)
 			s.addStamp(pack, content.Stamp{Digest: blob.Digest, Period: blob.Stamp})
 		}
+		for i := range g.large {
+			s.addLarge(pack, &g.large[i])
+		}
 		for _, stamp := range stamps {
 			s.addStamp(pack, stamp)
 		}
 		return s.syncPack(pack)
 	})
+	if g.namingErr = naming.Wait(); g.namingErr == nil {
+		entries = slices.Concat(entries, g.large)
+	}
 	if err == nil {
 		s.publish(entries...)
 		s.raise(stamps...)

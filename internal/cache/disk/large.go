@@ -50,7 +50,7 @@ func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage
 	partial := s.fs.PathJoin(s.partialDir(), strconv.FormatUint(rand.Uint64(), 16))
 	err := s.writeLarge(partial, ref, priority, fill)
 	if err == nil {
-		err = s.admitLarge(partial, ref, stamp)
+		err = s.admitLarge(partial, ref, stamp, priority)
 	}
 	if err != nil {
 		_ = s.fs.Remove(partial) // or else the next start does
@@ -59,28 +59,26 @@ func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage
 }
 
 // admitLarge gives a synced file its name and its stamp, and puts it in the index.
-func (s *Store) admitLarge(partial string, ref content.Ref, stamp content.Period) error {
+func (s *Store) admitLarge(partial string, ref content.Ref, stamp content.Period, priority storage.Priority) error {
 	s.naming.RLock()
 	defer s.naming.RUnlock()
 	e := largeEntry(ref)
-	if err := s.fs.Rename(partial, s.largePath(e)); err != nil {
+	_, absence := s.fs.Stat(s.largePath(e))
+	err := s.fs.Rename(partial, s.largePath(e))
+	if err == nil && !isGone(absence) { // or else its record could outlast a crash beside the old file, which may be rotten
+		err = s.syncDir(s.largeDir())
+	}
+	if e.stamp = stamp; err != nil {
 		return err
 	}
-	if err := s.syncDir(s.largeDir()); err != nil {
-		return err
-	}
-	return s.withTurn(func() error {
-		e.pack.salt, e.stamp = rand.Uint32(), max(stamp, s.stampOf(ref.Digest))
-		err := s.appendToPack(func(pack *packWriter) error {
-			pack.add(header{kind: largeRecord, digest: e.Digest, blobSize: e.Size}, nil)
-			s.addStamp(pack, content.Stamp{Digest: e.Digest, Period: e.stamp})
-			return s.syncPack(pack)
-		})
-		if err == nil {
-			s.publish(e)
-		}
-		return err
-	})
+	return s.join(group{large: []entry{e}}, priority)
+}
+
+// addLarge completes a large blob's entry, and records it. The caller holds the turn.
+func (s *Store) addLarge(pack *packWriter, e *entry) {
+	e.pack.salt, e.stamp = rand.Uint32(), max(e.stamp, s.stampOf(e.Digest))
+	pack.add(header{kind: largeRecord, digest: e.Digest, blobSize: e.Size}, nil)
+	s.addStamp(pack, content.Stamp{Digest: e.Digest, Period: e.stamp})
 }
 
 func (s *Store) writeLarge(path string, ref content.Ref, priority storage.Priority, fill func(chunk.Writer) error) error {
@@ -92,10 +90,7 @@ func (s *Store) writeLarge(path string, ref content.Ref, priority storage.Priori
 		return err
 	}
 	w := newLargeWriter(file, ref, &s.bulk, priority)
-	if err = cmp.Or(fill(w), w.finish()); err == nil {
-		err = file.SyncData()
-	}
-	return errors.Join(err, file.Close())
+	return errors.Join(cmp.Or(fill(w), w.finish()), file.Close())
 }
 
 // chunkChecksum also fails for a good chunk in the wrong place.

@@ -31,6 +31,7 @@ type largeWriter struct {
 	table     []byte // up to and with that
 	gathering []byte
 	gathered  int
+	malformed bool   // some chunk did not unpack
 	previous  []byte // in use until work has ended
 	work      errgroup.Group
 }
@@ -52,7 +53,8 @@ func (w *largeWriter) Write(data []byte) (int, error) {
 		}
 		taken := copy(w.gathering[w.gathered:length], rest)
 		if w.gathered, rest = w.gathered+taken, rest[taken:]; w.gathered == length {
-			if err := w.endChunk(w.gathering[:length]); err != nil {
+			w.hash.Write(w.gathering[:length]) // first, since a vfs.File may change what it is given
+			if err := w.endChunk(); err != nil {
 				return 0, err
 			}
 		}
@@ -62,34 +64,48 @@ func (w *largeWriter) Write(data []byte) (int, error) {
 
 // WritePacked implements chunk.Writer.
 func (w *largeWriter) WritePacked(packed []byte) error {
-	buffer := plainBuffers.Get().(*[]byte)
-	defer plainBuffers.Put(buffer)
-	plain, err := chunk.Unpack(packed, chunk.Length(w.ref.Size, w.index), buffer)
-	if err != nil || len(plain) == 0 || w.gathered > 0 {
+	length := chunk.Length(w.ref.Size, w.index)
+	if len(packed) == 0 || len(packed) > length || w.gathered > 0 {
 		return storage.ErrMismatch
 	}
 	w.gathered = copy(w.gathering, packed)
-	return w.endChunk(plain)
+	if err := w.endChunk(); err != nil { // it is checked while the disk takes it
+		return err
+	}
+	buffer := plainBuffers.Get().(*[]byte)
+	defer plainBuffers.Put(buffer)
+	plain, err := chunk.Unpack(packed, length, buffer)
+	if w.hash.Write(plain); err != nil {
+		w.malformed = true
+		return storage.ErrMismatch
+	}
+	return nil
 }
 
-func (w *largeWriter) endChunk(plain []byte) error {
+func (w *largeWriter) endChunk() error {
 	index, start, data := w.index, w.offset, w.gathering[:w.gathered]
-	w.hash.Write(plain) // first, since a vfs.File may change what it is given
 	if err := w.work.Wait(); err != nil {
 		return err
 	}
-	w.work.Go(func() error { return w.store(index, start, data) })
 	w.offset += int64(len(data)) + crcBytes
 	w.table = order.AppendUint64(w.table, uint64(w.offset))
+	w.work.Go(func() error { return w.store(index, start, data) })
 	w.index, w.gathered, w.gathering, w.previous = index+1, 0, w.previous, w.gathering
 	return nil
 }
 
-// store returns once a chunk is on the disk.
+// store returns once a chunk is on the disk. With the last one, the whole file is synced.
 func (w *largeWriter) store(index, start int64, data []byte) error {
+	last := index == chunk.Count(w.ref.Size)-1
 	written, err := w.file.WriteAt(order.AppendUint32(data, chunkChecksum(w.ref.Digest, index, data)), start)
+	if err == nil && last {
+		_, err = w.file.Write(w.table) // at the start, where the file's own offset still is
+	}
 	if err == nil {
 		err = w.queue.do(w.priority, int64(written), w.ref.Size-index*chunk.Bytes, func() error {
+			if last {
+				return w.file.SyncData()
+			}
 			_, begun := w.file.SyncTo(start + int64(written))
 			_, ended := w.file.SyncTo(start + int64(written)) // each call waits for what the last began
 			return cmp.Or(begun, ended)
@@ -101,16 +117,13 @@ func (w *largeWriter) store(index, start int64, data []byte) error {
 	return err
 }
 
-// finish returns nil if exactly the blob was written.
+// finish returns nil if exactly the blob was written and synced.
 func (w *largeWriter) finish() error {
 	err := w.work.Wait()
 	chunk.Recycle(w.gathering)
 	chunk.Recycle(w.previous)
-	if err == nil && (w.index != chunk.Count(w.ref.Size) || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
+	if err == nil && (w.malformed || w.index != chunk.Count(w.ref.Size) || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
 		return storage.ErrMismatch
-	}
-	if err == nil {
-		_, err = w.file.Write(w.table) // at the start, where the file's own offset still is
 	}
 	return err
 }

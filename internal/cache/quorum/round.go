@@ -92,11 +92,12 @@ type Round struct {
 	pass        uint64
 	widened     bool
 	width, need int
-	spares      int      // how many slow nodes may give way, for each blob
-	health      []health // by node
-	orders      []int    // for each blob, the nodes in line
-	replies     []Reply  // for each blob, by node
-	rechecked   []bool   // for each blob: its noes are those of a second pass
+	spares      int                 // how many slow nodes may give way, for each blob
+	health      []health            // by node
+	orders      []int               // for each blob, the nodes in line
+	replies     []Reply             // for each blob, by node
+	idle        func(node int) bool // see AskSpare
+	rechecked   []bool              // for each blob: its noes are those of a second pass
 }
 
 // NewRound starts a round. Readers with different values of spread begin at different owners.
@@ -158,6 +159,10 @@ func (r *Round) PutSlowLast() {
 	}
 }
 
+// AskSpare has the first requests go to one more owner of each blob than the goal needs, if that one is idle.
+// So one slow node costs no time. Call it before Next.
+func (r *Round) AskSpare(idle func(node int) bool) { r.idle = idle }
+
 // AskAllOwners has a Find ask each blob's owners at once. In turn, a few missing blobs take three round trips and
 // about seven requests, since each has an order of its own. Call it before Next.
 func (r *Round) AskAllOwners() { r.width = placement.Owners }
@@ -168,6 +173,14 @@ func (r *Round) AskOneOwner() { r.width, r.need = 1, 1 }
 // Next returns the requests to send now. Each must end in Answer, Fail or Recall, if it ends.
 func (r *Round) Next() []Request {
 	requests := make([]Request, len(r.health))
+	ask := func(node, blob int) {
+		if replies := r.repliesOf(blob); replies[node] == unasked && r.health[node] != failed {
+			if requests[node].Blobs == nil {
+				requests[node] = Request{node, make([]int, 0, (r.blobs()-blob)*r.width/len(r.health))}
+			}
+			replies[node], requests[node].Blobs = asked, append(requests[node].Blobs, blob)
+		}
+	}
 	for blob := range r.blobs() {
 		if r.Held(blob) {
 			continue
@@ -187,12 +200,7 @@ func (r *Round) Next() []Request {
 			if r.goal != Find && r.marked(node) {
 				continue
 			}
-			if replies[node] == unasked && r.health[node] != failed {
-				if requests[node].Blobs == nil {
-					requests[node] = Request{node, make([]int, 0, (r.blobs()-blob)*r.width/len(r.health))}
-				}
-				replies[node], requests[node].Blobs = asked, append(requests[node].Blobs, blob)
-			}
+			ask(node, blob)
 			switch overdue := replies[node] == asked && r.health[node] == slow; {
 			case overdue && r.marked(node): // a whole zone gives way as one node would
 			case overdue && spares > 0:
@@ -207,7 +215,11 @@ func (r *Round) Next() []Request {
 				break
 			}
 		}
+		if owners := r.Owners(blob); r.idle != nil && r.width < len(owners) && r.idle(owners[r.width]) {
+			ask(owners[r.width], blob)
+		}
 	}
+	r.idle = nil
 	return slices.DeleteFunc(requests, func(request Request) bool { return request.Blobs == nil })
 }
 
