@@ -171,7 +171,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, two wake-ups, and mounts and namespaces that stay until a step marks them. |
 | [Runs that Quarry has held up](held-up-runs.md) | Where a step can wait for its builder, who sees it, and when that voids the run |
 | [Room for a repeat](room-for-a-repeat.md) | How a step that starved its builder gets a run that can count |
-| [Fetching twice](fetching-twice.md) | Why cold builders on full links waste bytes, and what did not cure it |
+| [Urgent transfers](urgent-transfers.md) | They go to a spare owner from the start, and writes that can wait leave the disk idle. |
+| [Fetching twice](fetching-twice.md) | A budget bounds the bytes that a reader gets twice, and a builder blames only its own link. |
 | [Timing sleeps](timing-sleeps.md) | How a guarded builder knows that a step did not wait for its files |
 | [Reading ahead](reading-ahead.md) | Who brings the large inputs of a booked step into the kernel, and when |
 | [Untouched copies](untouched-copies.md) | How a guarded builder knows that a step only read its inputs |

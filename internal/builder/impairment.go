@@ -71,8 +71,8 @@ func (b *builder) judge(ctx context.Context) {
 	}
 }
 
-// watchLinks returns a function that tells the monitor what the kernel has seen. It looks at the connection to each cache
-// node only while a transfer is in doubt.
+// watchLinks returns a function that tells the monitor what the kernel has seen. It looks at the connection to each
+// cache node only while a transfer is in doubt.
 func (b *builder) watchLinks(store *cache.Client) func(doubtful bool) {
 	var last int64
 	return func(doubtful bool) {

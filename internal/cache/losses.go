@@ -16,8 +16,8 @@ func (c *Client) HasBadLink() bool {
 	})
 }
 
-// arrived is a measure of the bytes that the present connection has brought. Behind a lost packet, a busy connection brings
-// none in order for seconds. So those that came ahead of their turn count at once, and again in their turn.
+// arrived is a measure of the bytes that the present connection has brought. Behind a lost packet, a busy connection
+// brings none in order for seconds. So those that came ahead of their turn count at once, and again in their turn.
 func (n *node) arrived() int64 {
 	const packetBytes = 1400
 	bytes, early := n.connection.Received()

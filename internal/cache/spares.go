@@ -99,7 +99,8 @@ func (c *Client) settle(f *flight) {
 	}
 }
 
-// mayAskTwice reports whether a read of so many bytes may begin at two nodes. It leaves the budget enough for stand-ins.
+// mayAskTwice reports whether a read of so many bytes may begin at two nodes. It leaves the budget enough for
+// stand-ins.
 func (c *Client) mayAskTwice(bytes int64) bool {
 	return bytes <= freeBytes || c.spares.take(time.Now(), bytes, firstSpare+bytes)
 }

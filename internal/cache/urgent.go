@@ -6,12 +6,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
-// Any node can stall for some tens of milliseconds, and an urgent call cannot wait to find out which. So it asks a spare
-// owner from the start. For a write that is the third, which would get its copy anyway. See journal/urgent-transfers.md.
+// Any node can stall for some tens of milliseconds, and an urgent call cannot wait to find out which. So it asks a
+// spare owner from the start. For a write that is the third, which would get its copy anyway. See
+// journal/urgent-transfers.md.
 const (
 	// So many bytes of an upload go to three owners: of a step's outputs, and of sources, whose link may be a home's.
 	spareOutputBytes, spareSourceBytes = 16 << 20, 1 << 20
-	// spareReadBytes bounds a read that begins at two. A larger one turns to the second if the first is not quick to begin.
+	// spareReadBytes bounds a read that begins at two. A larger one turns to the second if the first is not quick to
+	// begin.
 	spareReadBytes = 256 << 10
 )
 

@@ -14,7 +14,8 @@ func TestAnUrgentCallAsksASpareOwnerFromTheStart(t *testing.T) {
 		client.far = time.Hour
 		const calls = 20
 		for i := range calls {
-			if err := operation.do(content.Urgently(t.Context()), client, content.BytesBlob([]byte{byte(i)})); err != nil {
+			blob := content.BytesBlob([]byte{byte(i)})
+			if err := operation.do(content.Urgently(t.Context()), client, blob); err != nil {
 				t.Fatal(err)
 			}
 			awaitIdle(client)

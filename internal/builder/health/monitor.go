@@ -152,8 +152,8 @@ func (m *Monitor) SawRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// SawBytes notes what the kernel has had from the cache nodes since the last call. On a slow link, that is long before a
-// file has come. Probes alone bring less than a small file.
+// SawBytes notes what the kernel has had from the cache nodes since the last call. On a slow link, that is long
+// before a file has come. Probes alone bring less than a small file.
 func (m *Monitor) SawBytes(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

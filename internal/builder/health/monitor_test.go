@@ -159,6 +159,7 @@ func TestAFullUplinkIsToldAtOnceButOnlyOnTwoSigns(t *testing.T) {
 }
 
 func TestABuilderWithASoundLinkTakesNoBlameForSlowProbes(t *testing.T) {
+	const slow = "its link to the cache is slow"
 	for name, c := range map[string]struct {
 		roundTrip time.Duration
 		bytes     int64 // in each tick
@@ -167,8 +168,8 @@ func TestABuilderWithASoundLinkTakesNoBlameForSlowProbes(t *testing.T) {
 	}{
 		"it is starved":               {time.Millisecond, 0, nil, ""},
 		"the cache's links are full":  {time.Millisecond, minFileBytes, []Operation{Fetch, Probe}, ""},
-		"its own link is full":        {time.Second, minFileBytes, []Operation{Fetch, Probe}, "its link to the cache is slow"},
-		"it has no scheduler":         {0, 0, nil, "its link to the cache is slow"},
+		"its own link is full":        {time.Second, minFileBytes, []Operation{Fetch, Probe}, slow},
+		"it has no scheduler":         {0, 0, nil, slow},
 		"only one cache node answers": {time.Millisecond, 200, []Operation{Probe}, "it cannot reach the cache"},
 	} {
 		var m Monitor

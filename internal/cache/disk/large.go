@@ -65,7 +65,7 @@ func (s *Store) admitLarge(partial string, ref content.Ref, stamp content.Period
 	e := largeEntry(ref)
 	_, absence := s.fs.Stat(s.largePath(e))
 	err := s.fs.Rename(partial, s.largePath(e))
-	if err == nil && !isGone(absence) { // or else its record could outlast a crash beside the old file, which may be rotten
+	if err == nil && !isGone(absence) { // or else a crash could leave the record with the old file, which may be rotten
 		err = s.syncDir(s.largeDir())
 	}
 	if e.stamp = stamp; err != nil {

@@ -122,7 +122,8 @@ func (w *largeWriter) finish() error {
 	err := w.work.Wait()
 	chunk.Recycle(w.gathering)
 	chunk.Recycle(w.previous)
-	if err == nil && (w.malformed || w.index != chunk.Count(w.ref.Size) || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
+	whole := !w.malformed && w.index == chunk.Count(w.ref.Size)
+	if err == nil && (!whole || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
 		return storage.ErrMismatch
 	}
 	return err

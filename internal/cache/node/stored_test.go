@@ -19,7 +19,8 @@ import (
 func storeFor(t *testing.T, builder *cache.Client, user string, seed int, sizes ...int) (bytes int64) {
 	for i, size := range sizes {
 		tr := newTree(noise(seed<<16+i, size))
-		_, err := builder.Upload(content.WithTerms(t.Context(), content.Terms{User: user}), tr.bundle, []content.Ref{tr.root})
+		ctx := content.WithTerms(t.Context(), content.Terms{User: user})
+		_, err := builder.Upload(ctx, tr.bundle, []content.Ref{tr.root})
 		check(t, err)
 		bytes += int64(size)
 	}
