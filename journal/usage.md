@@ -44,3 +44,9 @@ With 1,500 users and every table full, a week took 224 pages and 42 MB. A questi
 ## Comparing builds
 
 `compare` is the client's work, on two lists of steps. Those had one line for each identity, so a step would have seemed to be added when it only stopped being another's twin. The leader now sends every name if it is asked to. A workspace step that failed in one build has two ids, for the reason above, so its command and inputs are compared.
+
+## Finding a build
+
+A search by label read the record of every build. The list in memory now has a Bloom filter of 16 bytes for each build, of its labels, commit, recipe file and target. Among a week of 235,000 builds, the oldest commit is found in 1 ms. Making that list takes 1.3 s on a busy machine (`go test -bench Week ./internal/scheduler/catalog`), so it is now kept for as long as people ask.
+
+The client asks git for the commit while it hashes the sources. A recipe of `init --no-git` promises that nothing of git's is uploaded, so it sends none.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"strings"
 	"time"
 
@@ -20,6 +21,8 @@ type summaryJSON struct {
 	State    string  `json:"state"`
 	User     string  `json:"user"`
 	Recipe   string  `json:"recipe"`
+	File     string  `json:"file,omitzero"`
+	Commit   string  `json:"commit,omitzero"`
 	Target   *string `json:"target,omitzero"`
 	Check    bool    `json:"check,omitzero"`
 	Priority string  `json:"priority"`
@@ -42,6 +45,7 @@ func toSummaryJSON(b *wire.BuildSummary) summaryJSON {
 		Accepted: time.UnixMicro(b.GetAccepted()).UTC().Format(timeLayout), Failure: b.GetFailure(), Step: string(b.GetFailedStep()),
 		Steps: progress.GetTotal(), Ran: progress.GetRan(), Cached: progress.GetCached(),
 		Priority: request.GetPriority().Word(), Group: string(request.GetSupersede()),
+		File: string(b.GetSource().GetFile()), Commit: b.GetSource().GetCommit(),
 	}
 	summary.Labels = map[string]string{}
 	for _, label := range b.GetLabels() {
@@ -59,7 +63,7 @@ func toSummaryJSON(b *wire.BuildSummary) summaryJSON {
 
 func newBuildsCommand() *cobra.Command {
 	var c console
-	var user, state string
+	var user, state, commit, file, target string
 	var limit int
 	var invocations bool
 	var labels []string
@@ -74,6 +78,8 @@ func newBuildsCommand() *cobra.Command {
 				return errors.New("--limit must not be negative")
 			} else if err := wire.CheckLabels(labels); err != nil {
 				return err
+			} else if err := wire.CheckCommit(strings.ToLower(commit)); err != nil {
+				return err
 			}
 			return oneOf("--state", state, wire.StateAccepted, wire.StateSucceeded, wire.StateFailed)
 		},
@@ -81,7 +87,13 @@ func newBuildsCommand() *cobra.Command {
 			if invocations {
 				return c.printInvocations(ctx, farm, user, cmp.Or(limit, math.MaxInt))
 			}
-			request := &wire.BuildsRequest{State: state, Labels: labels}
+			request := &wire.BuildsRequest{State: state, Labels: labels, Commit: strings.ToLower(commit)}
+			if file != "" {
+				request.File = []byte(path.Clean(file))
+			}
+			if target != "" {
+				request.Target = []byte(target)
+			}
 			if user != "" {
 				request.User = []byte(user)
 			}
@@ -92,7 +104,7 @@ func newBuildsCommand() *cobra.Command {
 					return err
 				}
 				if request.GetBefore() == 0 && !c.json {
-					c.printRow("ID", "ACCEPTED", "TOOK", "USER", "RAN", "CACHED", "STATE")
+					c.printRow("ID", "ACCEPTED", "TOOK", "USER", "RAN", "CACHED", "COMMIT", "RECIPE", "STATE")
 				}
 				for _, build := range page.GetBuilds() {
 					c.printSummary(build)
@@ -108,10 +120,14 @@ func newBuildsCommand() *cobra.Command {
 	command.Flags().StringVar(&user, "user", "", "list only the builds of `USER`")
 	command.Flags().StringVar(&state, "state", "", "list only those in `STATE`: accepted, succeeded or failed")
 	command.Flags().StringArrayVar(&labels, "label", nil, "list only those that have the label `KEY=VALUE`")
+	command.Flags().StringVar(&commit, "commit", "", "list only those of the commit that begins with `DIGITS`")
+	command.Flags().StringVar(&file, "recipe", "", "list only those of the recipe at `PATH`, from the top of its checkout")
+	command.Flags().StringVar(&target, "target", "", "list only those that asked for the one output `NAME`")
 	command.Flags().IntVarP(&limit, "limit", "n", 20, "list at most `N`; 0 lists all")
 	command.Flags().BoolVar(&invocations, "invocations", false, "list instead the runs of Bazel that have actions now")
-	command.MarkFlagsMutuallyExclusive("invocations", "state")
-	command.MarkFlagsMutuallyExclusive("invocations", "label")
+	for _, filter := range []string{"state", "label", "commit", "recipe", "target"} {
+		command.MarkFlagsMutuallyExclusive("invocations", filter)
+	}
 	return command
 }
 
@@ -149,8 +165,13 @@ func (c *console) printSummary(b *wire.BuildSummary) {
 	if b.GetState() != wire.StateAccepted {
 		duration = took(max(b.GetFinished()-b.GetAccepted(), 0))
 	}
+	commit, recipe := append(wire.CommitsOf(b.GetSource(), b.GetLabels()), "-")[0], string(b.GetSource().GetFile())
+	if target := b.GetRequest().GetTarget(); target != nil {
+		recipe += "^" + string(target)
+	}
 	c.printRow(b.GetId(), time.UnixMicro(b.GetAccepted()).Format(time.DateTime), duration, string(b.GetRequest().GetUser()),
-		fmt.Sprint(b.GetProgress().GetRan()), fmt.Sprint(b.GetProgress().GetCached()), describeState(b))
+		fmt.Sprint(b.GetProgress().GetRan()), fmt.Sprint(b.GetProgress().GetCached()),
+		fmt.Sprintf("%.10s", commit), cmp.Or(recipe, "-"), describeState(b))
 }
 
 func describeState(b *wire.BuildSummary) string {

@@ -47,7 +47,7 @@ func (c *Client) newSearch(backdate func() (content.Period, error)) *search {
 // SealFinal is Seal for a build that will be submitted as Options.Final, with those options.
 func (c *Client) SealFinal(ctx context.Context, source Source, options Options) (*Sealed, error) {
 	s := c.newSearch(sync.OnceValues(func() (content.Period, error) { return c.backdate(ctx, options) }))
-	sealed := &Sealed{source: source, search: s}
+	sealed := &Sealed{source: source, origin: findSource(ctx, source.File), search: s}
 	snapshot, err := checkout.SealWatched(ctx, source.File, func(progress *checkout.Progress) {
 		s.following.Go(func() { s.follow(ctx, progress) })
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // maxReseals is how often one submission starts over because a source changed under it.
@@ -57,11 +58,13 @@ type Sealed struct {
 	LacksGit bool
 
 	source   Source
+	origin   func() *wire.BuildSource // nil after SealFrom
 	recipe   content.Ref
 	bundle   *content.Bundle
 	sealer   *seal.Sealer
 	paths    []string // of the recipe files and the sources; nil after SealFrom
 	reseals  int
+	hidesGit bool    // as in checkout.Snapshot
 	remember func()  // see checkout.Snapshot.Remember; nil once it has been called
 	search   *search // from SealFinal, until an upload has used it
 
@@ -71,7 +74,7 @@ type Sealed struct {
 
 // Seal reads and checks a source. It needs no cluster.
 func Seal(ctx context.Context, source Source) (*Sealed, error) {
-	sealed := &Sealed{source: source}
+	sealed := &Sealed{source: source, origin: findSource(ctx, source.File)}
 	return sealed, sealed.resealAfter(ctx, sealed.seal(ctx))
 }
 
@@ -145,7 +148,7 @@ func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err erro
 		return &InputError{err}
 	}
 	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
-	s.remember = snapshot.Remember
+	s.remember, s.hidesGit = snapshot.Remember, snapshot.HidesGit
 	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
 	s.directories, s.leftOut, s.LacksGit = snapshot.Directories, snapshot.LeftOut, snapshot.LacksGit
 	if name := s.source.Output; name != nil {

@@ -246,7 +246,11 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Retain:   s.options.Retain.Microseconds(),
 		Again:    s.options.Again,
 	}
-	request.RecipeFile = s.sealed.fileHash()
+	if request.RecipeFile = s.sealed.fileHash(); s.sealed.origin != nil {
+		if request.Source = s.sealed.origin(); s.sealed.hidesGit {
+			request.Source.Commit = ""
+		}
+	}
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)
 	if name := s.sealed.source.Output; name != nil {
 		request.Request.Target = append([]byte{}, *name...)

@@ -15,7 +15,10 @@ const buildsPerPage = 1000
 
 // Builds implements wire.InsightServer.
 func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*wire.BuildsPage, error) {
-	page := &wire.BuildsPage{}
+	page := &wire.BuildsPage{BySource: true}
+	if err := wire.CheckCommit(request.GetCommit()); err != nil {
+		return nil, invalid(err)
+	}
 	return page, s.answer(ctx, func(ctx context.Context, t *term) (err error) {
 		if request.GetId() != "" {
 			summary, _, err := t.findWhole(ctx, request.GetId())
@@ -46,16 +49,19 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 	if limit <= 0 || limit > buildsPerPage {
 		limit = buildsPerPage
 	}
-	filter := catalog.Filter{State: request.GetState(), Before: request.GetBefore()}
+	filter := catalog.Filter{
+		State: request.GetState(), Before: request.GetBefore(),
+		Labels: request.GetLabels(), Commit: request.GetCommit(), File: string(request.GetFile()),
+	}
+	if request.Target != nil {
+		filter.Target = new(string(request.GetTarget()))
+	}
 	if request.User != nil {
 		filter.User = new(string(request.GetUser()))
 	}
 	var last uint64
 	rows, met := 0, map[whole]bool{}
 	err = t.catalog.Each(filter, func(record *wire.Build) bool {
-		if slices.ContainsFunc(request.GetLabels(), func(l string) bool { return !slices.Contains(record.GetLabels(), l) }) {
-			return ctx.Err() == nil
-		}
 		w, isPart := wholeOf(record.Summary())
 		if !met[w] || request.GetState() == wire.StateAccepted {
 			if rows++; rows > limit {

@@ -87,6 +87,9 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 		return nil, status.Error(codes.InvalidArgument, "a submission needs a recipe and a key")
 	case max(len(asked.GetUser()), len(asked.GetTarget()), len(request.GetKey())) > maxNameBytes:
 		return nil, status.Errorf(codes.InvalidArgument, "a user, a key or an output's name may have %d bytes at most", maxNameBytes)
+	case len(request.GetSource().GetFile()) > wire.MaxSourceFileBytes,
+		wire.CheckCommit(request.GetSource().GetCommit()) != nil:
+		return nil, status.Error(codes.InvalidArgument, "the build's recipe file or commit is malformed")
 	case request.GetRetain() < 0:
 		return nil, status.Error(codes.InvalidArgument, "the time for which to keep a build is negative")
 	case len(asked.GetSupersede()) > maxNameBytes:
@@ -105,7 +108,7 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 	id := state.KeyID(asked.GetUser(), request.GetKey())
 	return &wire.BuildAccepted{
 		Id: id, Request: asked, Receipts: request.GetReceipts(), Time: time.Now().UnixMicro(), Labels: labels,
-		RecipeFile: request.GetRecipeFile(), Again: request.GetAgain(),
+		RecipeFile: request.GetRecipeFile(), Again: request.GetAgain(), Source: request.GetSource(),
 	}, nil
 }
 

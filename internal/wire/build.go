@@ -39,6 +39,7 @@ func (b *Build) Summary() *BuildSummary {
 		Id: b.GetId(), Request: b.GetRequest(), State: b.State(), Accepted: b.GetAccepted(), Finished: b.GetFinished(),
 		Progress: result.GetProgress(), Failure: failure.GetName(), Labels: b.GetLabels(),
 		FailedStep: []byte(step.Shorten(string(failure.GetStep()), step.MaxLabelBytes)), RecipeFile: b.GetRecipeFile(),
+		Source: b.GetSource(),
 	}
 }
 

@@ -811,6 +811,59 @@ func (x *Difference) GetMessage() string {
 	return ""
 }
 
+// Where a build's recipe came from, as its client says. It only helps people to find the build.
+type BuildSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`     // the recipe file's path in its git checkout, or else its name
+	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"` // that was checked out there, whether or not its files had been edited
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildSource) Reset() {
+	*x = BuildSource{}
+	mi := &file_common_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildSource) ProtoMessage() {}
+
+func (x *BuildSource) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildSource.ProtoReflect.Descriptor instead.
+func (*BuildSource) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BuildSource) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *BuildSource) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
 // What a user asks for.
 type BuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -828,7 +881,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +893,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +906,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildRequest) GetUser() []byte {
@@ -928,7 +981,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +993,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1006,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildResult) GetOutputs() []*NamedNode {
@@ -1012,7 +1065,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1077,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1090,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetTotal() int64 {
@@ -1085,7 +1138,7 @@ type PlatformImage struct {
 
 func (x *PlatformImage) Reset() {
 	*x = PlatformImage{}
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1150,7 @@ func (x *PlatformImage) String() string {
 func (*PlatformImage) ProtoMessage() {}
 
 func (x *PlatformImage) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1163,7 @@ func (x *PlatformImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformImage.ProtoReflect.Descriptor instead.
 func (*PlatformImage) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{11}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlatformImage) GetPlatform() string {
@@ -1155,14 +1208,15 @@ type Build struct {
 	KeptUntil     int64         `protobuf:"varint,24,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`          // with that, once it has ended: the ledger's age after which it is forgotten
 	AllStamped    bool          `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in the Calendar at its acceptance. It still retains the blobs of backdated entries
 	Again         uint64        `protobuf:"fixed64,26,opt,name=again,proto3" json:"again,omitempty"`                                  // as in SubmitRequest
-	Key           string        `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"`                                        // the id of its key, if it took the place of a failed build of that key
+	Source        *BuildSource  `protobuf:"bytes,28,opt,name=source,proto3" json:"source,omitempty"`
+	Key           string        `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"` // the id of its key, if it took the place of a failed build of that key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1228,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1241,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{12}
+	return file_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Build) GetId() string {
@@ -1358,6 +1412,13 @@ func (x *Build) GetAgain() uint64 {
 	return 0
 }
 
+func (x *Build) GetSource() *BuildSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
 func (x *Build) GetKey() string {
 	if x != nil {
 		return x.Key
@@ -1443,7 +1504,10 @@ const file_common_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1a\n" +
 	"\bconflict\x18\x03 \x01(\fR\bconflict\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x91\x02\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"9\n" +
+	"\vBuildSource\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x91\x02\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +
@@ -1470,7 +1534,7 @@ const file_common_proto_rawDesc = "" +
 	"\astoring\x18\xc8\x01 \x01(\x03B\x04\x80\xb5\x18\tR\astoringJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xfd\x06\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xad\a\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1498,7 +1562,8 @@ const file_common_proto_rawDesc = "" +
 	"kept_until\x18\x18 \x01(\x03R\tkeptUntil\x12\x1f\n" +
 	"\vall_stamped\x18\x19 \x01(\bR\n" +
 	"allStamped\x12\x14\n" +
-	"\x05again\x18\x1a \x01(\x06R\x05again\x12\x10\n" +
+	"\x05again\x18\x1a \x01(\x06R\x05again\x12.\n" +
+	"\x06source\x18\x1c \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\x12\x10\n" +
 	"\x03key\x18\x1b \x01(\tR\x03key*Q\n" +
 	"\bPriority\x12\x13\n" +
 	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
@@ -1518,7 +1583,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_common_proto_goTypes = []any{
 	(Priority)(0),         // 0: quarry.v1.Priority
 	(*Ref)(nil),           // 1: quarry.v1.Ref
@@ -1529,11 +1594,12 @@ var file_common_proto_goTypes = []any{
 	(*Conflict)(nil),      // 6: quarry.v1.Conflict
 	(*Origin)(nil),        // 7: quarry.v1.Origin
 	(*Difference)(nil),    // 8: quarry.v1.Difference
-	(*BuildRequest)(nil),  // 9: quarry.v1.BuildRequest
-	(*BuildResult)(nil),   // 10: quarry.v1.BuildResult
-	(*Progress)(nil),      // 11: quarry.v1.Progress
-	(*PlatformImage)(nil), // 12: quarry.v1.PlatformImage
-	(*Build)(nil),         // 13: quarry.v1.Build
+	(*BuildSource)(nil),   // 9: quarry.v1.BuildSource
+	(*BuildRequest)(nil),  // 10: quarry.v1.BuildRequest
+	(*BuildResult)(nil),   // 11: quarry.v1.BuildResult
+	(*Progress)(nil),      // 12: quarry.v1.Progress
+	(*PlatformImage)(nil), // 13: quarry.v1.PlatformImage
+	(*Build)(nil),         // 14: quarry.v1.Build
 }
 var file_common_proto_depIdxs = []int32{
 	1,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
@@ -1549,22 +1615,23 @@ var file_common_proto_depIdxs = []int32{
 	0,  // 10: quarry.v1.BuildRequest.priority:type_name -> quarry.v1.Priority
 	2,  // 11: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
 	4,  // 12: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	11, // 13: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	12, // 13: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
 	1,  // 14: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
 	4,  // 15: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	12, // 16: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
-	9,  // 17: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	12, // 18: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	10, // 19: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	13, // 16: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
+	10, // 17: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	13, // 18: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	11, // 19: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
 	1,  // 20: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
 	1,  // 21: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
 	8,  // 22: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
 	4,  // 23: quarry.v1.Build.told_failures:type_name -> quarry.v1.Failure
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 24: quarry.v1.Build.source:type_name -> quarry.v1.BuildSource
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1574,14 +1641,14 @@ func file_common_proto_init() {
 	}
 	file_since_proto_init()
 	file_common_proto_msgTypes[2].OneofWrappers = []any{}
-	file_common_proto_msgTypes[8].OneofWrappers = []any{}
+	file_common_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

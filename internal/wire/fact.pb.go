@@ -752,7 +752,8 @@ type BuildAccepted struct {
 	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
 	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
 	KeptFor       int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
-	Again         uint64                 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`                              // as in SubmitRequest. The id is then the key's, and the build may get another
+	Source        *BuildSource           `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`
+	Again         uint64                 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"` // as in SubmitRequest. The id is then the key's, and the build may get another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -841,6 +842,13 @@ func (x *BuildAccepted) GetKeptFor() int64 {
 		return x.KeptFor
 	}
 	return 0
+}
+
+func (x *BuildAccepted) GetSource() *BuildSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 func (x *BuildAccepted) GetAgain() uint64 {
@@ -2096,7 +2104,7 @@ const file_fact_proto_rawDesc = "" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xcd\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x83\x03\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
@@ -2107,7 +2115,9 @@ const file_fact_proto_rawDesc = "" +
 	"\vrecipe_file\x18\xc8\x01 \x01(\x06B\x04\x80\xb5\x18\tR\n" +
 	"recipeFile\x12\x1f\n" +
 	"\bkept_for\x18\x14 \x01(\x03B\x04\x80\xb5\x18\n" +
-	"R\akeptFor\x12\x1a\n" +
+	"R\akeptFor\x124\n" +
+	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceB\x04\x80\xb5\x18\n" +
+	"R\x06source\x12\x1a\n" +
 	"\x05again\x18\x16 \x01(\x06B\x04\x80\xb5\x18\n" +
 	"R\x05againJ\x04\b\x15\x10\x16\"u\n" +
 	"\fFailuresTold\x12\x14\n" +
@@ -2258,11 +2268,12 @@ var file_fact_proto_goTypes = []any{
 	(*Pin)(nil),             // 30: quarry.v1.Pin
 	(*UsageNoted)(nil),      // 31: quarry.v1.UsageNoted
 	(*BuildRequest)(nil),    // 32: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 33: quarry.v1.Failure
-	(*BuildResult)(nil),     // 34: quarry.v1.BuildResult
-	(*Ref)(nil),             // 35: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 36: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 37: quarry.v1.Origin
+	(*BuildSource)(nil),     // 33: quarry.v1.BuildSource
+	(*Failure)(nil),         // 34: quarry.v1.Failure
+	(*BuildResult)(nil),     // 35: quarry.v1.BuildResult
+	(*Ref)(nil),             // 36: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 37: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 38: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	22, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
@@ -2298,24 +2309,25 @@ var file_fact_proto_depIdxs = []int32{
 	32, // 30: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
 	22, // 31: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
 	23, // 32: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	33, // 33: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	34, // 34: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	35, // 35: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	35, // 36: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	36, // 37: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	22, // 38: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	37, // 39: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	19, // 40: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	17, // 41: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
-	15, // 42: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
-	18, // 43: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	21, // 44: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	35, // 45: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	33, // 33: quarry.v1.BuildAccepted.source:type_name -> quarry.v1.BuildSource
+	34, // 34: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	35, // 35: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	36, // 36: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	36, // 37: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	37, // 38: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	22, // 39: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	38, // 40: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	19, // 41: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	17, // 42: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	15, // 43: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	18, // 44: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	21, // 45: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	36, // 46: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }

@@ -134,6 +134,9 @@ type BuildsRequest struct {
 	Before        uint64                 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`  // the last page's next; 0: from the newest
 	Id            string                 `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`           // only this build
 	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"` // only those that have all of these
+	Commit        string                 `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`   // only those whose commit, or whose label "commit", begins so. It has MinCommitDigits at least
+	File          []byte                 `protobuf:"bytes,7,opt,name=file,proto3" json:"file,omitempty"`       // only those of this recipe file, as in BuildSource
+	Target        []byte                 `protobuf:"bytes,8,opt,name=target,proto3,oneof" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,10 +213,32 @@ func (x *BuildsRequest) GetLabels() []string {
 	return nil
 }
 
+func (x *BuildsRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *BuildsRequest) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *BuildsRequest) GetTarget() []byte {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 type BuildsPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Builds        []*BuildSummary        `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
-	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"` // 0 after the last page
+	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`                         // 0 after the last page
+	BySource      bool                   `protobuf:"varint,3,opt,name=by_source,json=bySource,proto3" json:"by_source,omitempty"` // the leader heeds commit, file and target, as that of release 0.9 does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +287,13 @@ func (x *BuildsPage) GetNext() uint64 {
 	return 0
 }
 
+func (x *BuildsPage) GetBySource() bool {
+	if x != nil {
+		return x.BySource
+	}
+	return false
+}
+
 type BuildSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -276,6 +308,7 @@ type BuildSummary struct {
 	Parts         []string               `protobuf:"bytes,151,rep,name=parts,proto3" json:"parts,omitempty"`                               // the builds that this sums up, oldest first; see PartOf
 	Images        []*PlatformImage       `protobuf:"bytes,152,rep,name=images,proto3" json:"images,omitempty"`                             // only if it has succeeded, and was asked for by its id
 	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
+	Source        *BuildSource           `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +425,13 @@ func (x *BuildSummary) GetRecipeFile() uint64 {
 		return x.RecipeFile
 	}
 	return 0
+}
+
+func (x *BuildSummary) GetSource() *BuildSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type WaitsRequest struct {
@@ -1585,19 +1625,24 @@ const file_insight_proto_rawDesc = "" +
 	"\tfor_reuse\x18\x02 \x01(\bR\bforReuse\"C\n" +
 	"\x13QuarantinedResponse\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x9e\x01\n" +
+	"\x05steps\x18\x02 \x03(\fR\x05steps\"\xf2\x01\n" +
 	"\rBuildsRequest\x12\x17\n" +
 	"\x04user\x18\x01 \x01(\fH\x00R\x04user\x88\x01\x01\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06before\x18\x04 \x01(\x04R\x06before\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x17\n" +
-	"\x06labels\x18\x96\x01 \x03(\tR\x06labelsB\a\n" +
-	"\x05_user\"Q\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x16\n" +
+	"\x06commit\x18\x06 \x01(\tR\x06commit\x12\x12\n" +
+	"\x04file\x18\a \x01(\fR\x04file\x12\x1b\n" +
+	"\x06target\x18\b \x01(\fH\x01R\x06target\x88\x01\x01B\a\n" +
+	"\x05_userB\t\n" +
+	"\a_target\"n\n" +
 	"\n" +
 	"BuildsPage\x12/\n" +
 	"\x06builds\x18\x01 \x03(\v2\x17.quarry.v1.BuildSummaryR\x06builds\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x90\x03\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1b\n" +
+	"\tby_source\x18\x03 \x01(\bR\bbySource\"\xc0\x03\n" +
 	"\fBuildSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x14\n" +
@@ -1612,7 +1657,8 @@ const file_insight_proto_rawDesc = "" +
 	"\x05parts\x18\x97\x01 \x03(\tR\x05parts\x121\n" +
 	"\x06images\x18\x98\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\x12 \n" +
 	"\vrecipe_file\x18\xc8\x01 \x01(\x06R\n" +
-	"recipeFile\"$\n" +
+	"recipeFile\x12.\n" +
+	"\x06source\x18\t \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xe4\x01\n" +
 	"\n" +
@@ -1763,59 +1809,61 @@ var file_insight_proto_goTypes = []any{
 	(*BuildRequest)(nil),        // 20: quarry.v1.BuildRequest
 	(*Progress)(nil),            // 21: quarry.v1.Progress
 	(*PlatformImage)(nil),       // 22: quarry.v1.PlatformImage
-	(*Failure)(nil),             // 23: quarry.v1.Failure
-	(*Timing)(nil),              // 24: quarry.v1.Timing
-	(*NamedNode)(nil),           // 25: quarry.v1.NamedNode
-	(*TraceEntry)(nil),          // 26: quarry.v1.TraceEntry
-	(*StepLine)(nil),            // 27: quarry.v1.StepLine
-	(*UsageRequest)(nil),        // 28: quarry.v1.UsageRequest
-	(*FarmUsage)(nil),           // 29: quarry.v1.FarmUsage
+	(*BuildSource)(nil),         // 23: quarry.v1.BuildSource
+	(*Failure)(nil),             // 24: quarry.v1.Failure
+	(*Timing)(nil),              // 25: quarry.v1.Timing
+	(*NamedNode)(nil),           // 26: quarry.v1.NamedNode
+	(*TraceEntry)(nil),          // 27: quarry.v1.TraceEntry
+	(*StepLine)(nil),            // 28: quarry.v1.StepLine
+	(*UsageRequest)(nil),        // 29: quarry.v1.UsageRequest
+	(*FarmUsage)(nil),           // 30: quarry.v1.FarmUsage
 }
 var file_insight_proto_depIdxs = []int32{
 	4,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
 	20, // 1: quarry.v1.BuildSummary.request:type_name -> quarry.v1.BuildRequest
 	21, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
 	22, // 3: quarry.v1.BuildSummary.images:type_name -> quarry.v1.PlatformImage
-	4,  // 4: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
-	7,  // 5: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
-	23, // 6: quarry.v1.BuildWaits.failures:type_name -> quarry.v1.Failure
-	4,  // 7: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
-	10, // 8: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
-	24, // 9: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
-	10, // 10: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
-	4,  // 11: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
-	25, // 12: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
-	26, // 13: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
-	23, // 14: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	10, // 15: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
-	27, // 16: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
-	12, // 17: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	13, // 18: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	13, // 19: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	12, // 20: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	2,  // 21: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	5,  // 22: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	8,  // 23: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	12, // 24: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	14, // 25: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
-	16, // 26: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	18, // 27: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	0,  // 28: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
-	28, // 29: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
-	3,  // 30: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	6,  // 31: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	9,  // 32: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	13, // 33: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	15, // 34: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
-	17, // 35: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	19, // 36: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	1,  // 37: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
-	29, // 38: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
-	30, // [30:39] is the sub-list for method output_type
-	21, // [21:30] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 4: quarry.v1.BuildSummary.source:type_name -> quarry.v1.BuildSource
+	4,  // 5: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
+	7,  // 6: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
+	24, // 7: quarry.v1.BuildWaits.failures:type_name -> quarry.v1.Failure
+	4,  // 8: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
+	10, // 9: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
+	25, // 10: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
+	10, // 11: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
+	4,  // 12: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
+	26, // 13: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
+	27, // 14: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
+	24, // 15: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
+	10, // 16: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
+	28, // 17: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	12, // 18: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	13, // 19: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	13, // 20: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	12, // 21: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	2,  // 22: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	5,  // 23: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	8,  // 24: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	12, // 25: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	14, // 26: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	16, // 27: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	18, // 28: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	0,  // 29: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
+	29, // 30: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
+	3,  // 31: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	6,  // 32: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	9,  // 33: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	13, // 34: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	15, // 35: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	17, // 36: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	19, // 37: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	1,  // 38: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
+	30, // 39: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }

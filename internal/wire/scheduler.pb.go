@@ -181,7 +181,8 @@ type SubmitRequest struct {
 	// Microseconds for which to keep the build, if that is less than the retention time; or 0.
 	Retain int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
 	// If not 0, a key whose build has failed starts a new one. It is random, and the same when the call is repeated.
-	Again         uint64 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`
+	Again         uint64       `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`
+	Source        *BuildSource `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"` // a repeated key gives the build with the one that it had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +278,13 @@ func (x *SubmitRequest) GetAgain() uint64 {
 		return x.Again
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetSource() *BuildSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type BackdateResponse struct {
@@ -1537,7 +1545,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9f\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\x02\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
@@ -1548,7 +1556,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\areturns\x18\x8c\x01 \x01(\bR\areturns\x12\x15\n" +
 	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\x12\x16\n" +
 	"\x06retain\x18\x14 \x01(\x03R\x06retain\x12\x14\n" +
-	"\x05again\x18\x16 \x01(\x06R\x05again\"*\n" +
+	"\x05again\x18\x16 \x01(\x06R\x05again\x12.\n" +
+	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\"*\n" +
 	"\x10BackdateResponse\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\rR\x06period\"\xb4\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
@@ -1707,57 +1716,59 @@ var file_scheduler_proto_goTypes = []any{
 	(*MemberList)(nil),         // 21: quarry.v1.MemberList
 	(*BuildRequest)(nil),       // 22: quarry.v1.BuildRequest
 	(*Receipt)(nil),            // 23: quarry.v1.Receipt
-	(*BuildResult)(nil),        // 24: quarry.v1.BuildResult
-	(*Progress)(nil),           // 25: quarry.v1.Progress
-	(*Failure)(nil),            // 26: quarry.v1.Failure
-	(*Ref)(nil),                // 27: quarry.v1.Ref
-	(*TraceEntry)(nil),         // 28: quarry.v1.TraceEntry
-	(*Conflict)(nil),           // 29: quarry.v1.Conflict
+	(*BuildSource)(nil),        // 24: quarry.v1.BuildSource
+	(*BuildResult)(nil),        // 25: quarry.v1.BuildResult
+	(*Progress)(nil),           // 26: quarry.v1.Progress
+	(*Failure)(nil),            // 27: quarry.v1.Failure
+	(*Ref)(nil),                // 28: quarry.v1.Ref
+	(*TraceEntry)(nil),         // 29: quarry.v1.TraceEntry
+	(*Conflict)(nil),           // 30: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
 	20, // 0: quarry.v1.Standing.revoked:type_name -> quarry.v1.Standing.RevokedEntry
 	21, // 1: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
 	22, // 2: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
 	23, // 3: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	24, // 4: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
-	25, // 5: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	24, // 6: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
-	8,  // 7: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
-	26, // 8: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
-	24, // 9: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	13, // 10: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	12, // 11: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
-	11, // 12: quarry.v1.StepsBatch.sealers:type_name -> quarry.v1.Sealers
-	13, // 13: quarry.v1.Sealers.steps:type_name -> quarry.v1.StepLine
-	27, // 14: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
-	28, // 15: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	27, // 16: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	27, // 17: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	28, // 18: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	19, // 19: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 20: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 21: quarry.v1.Scheduler.Backdate:input_type -> quarry.v1.SubmitRequest
-	2,  // 22: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	6,  // 23: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	5,  // 24: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	5,  // 25: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	14, // 26: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	16, // 27: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	17, // 28: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 29: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 30: quarry.v1.Scheduler.Backdate:output_type -> quarry.v1.BackdateResponse
-	4,  // 31: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	7,  // 32: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	9,  // 33: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	10, // 34: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	15, // 35: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	29, // 36: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	18, // 37: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 4: quarry.v1.SubmitRequest.source:type_name -> quarry.v1.BuildSource
+	25, // 5: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
+	26, // 6: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	25, // 7: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	8,  // 8: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
+	27, // 9: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	25, // 10: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	13, // 11: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	12, // 12: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
+	11, // 13: quarry.v1.StepsBatch.sealers:type_name -> quarry.v1.Sealers
+	13, // 14: quarry.v1.Sealers.steps:type_name -> quarry.v1.StepLine
+	28, // 15: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
+	29, // 16: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	28, // 17: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	28, // 18: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	29, // 19: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	19, // 20: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 21: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 22: quarry.v1.Scheduler.Backdate:input_type -> quarry.v1.SubmitRequest
+	2,  // 23: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	6,  // 24: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	5,  // 25: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	5,  // 26: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	14, // 27: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	16, // 28: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	17, // 29: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 30: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 31: quarry.v1.Scheduler.Backdate:output_type -> quarry.v1.BackdateResponse
+	4,  // 32: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	7,  // 33: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	9,  // 34: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	10, // 35: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	15, // 36: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	30, // 37: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	18, // 38: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	30, // [30:39] is the sub-list for method output_type
+	21, // [21:30] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }

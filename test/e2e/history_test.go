@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -113,4 +114,32 @@ func TestCompareNamesTheStepsThatDifferAndWhy(t *testing.T) {
 	}
 	w.Quarry("compare", first).Expect(t, 2, "is missing")
 	w.Quarry("compare", first, "unknown").Expect(t, 2, "no build")
+}
+
+func TestBuildsAreFoundByCommitRecipeAndTarget(t *testing.T) {
+	testkit.Need(t, "git")
+	_, w := onOwn(t, small()...)
+	both := offering(steps{"app": shell("touch out", nil), "lib": shell("mkdir out", nil)})
+	w.WriteRecipe("top/sub/build.json", both)
+	const newCommit = `cd top; git init -q; git -c user.name=a -c user.email=a@b commit -qm m --allow-empty
+		git rev-parse HEAD`
+	first := strings.TrimSpace(w.Shell(newCommit))
+	app := w.Build("top/sub/build.json^app").ID
+	second := strings.TrimSpace(w.Shell(newCommit))
+	all := w.Build("top/sub/build.json", "--key=k").ID
+	labelled := w.Build(w.WriteRecipe("other.json", both)+"^app", "--label", "commit="+first).ID
+	w.Build(w.WriteRecipe("top/archive.json", only(shell("touch out", inputs{".": "quarry:no-git"}))))
+	for flags, want := range map[string]string{
+		"--commit=" + first[:7]: labelled + app, "--commit=" + strings.ToUpper(second): all, "--commit=0000000": "",
+		"--recipe=./sub/build.json": all + app, "--recipe=other.json": labelled,
+		"--target=app": labelled + app, "--target=app --recipe=sub/build.json": app, "--target=lib": "",
+	} {
+		got := ""
+		for _, build := range harness.DecodeLines[harness.Build](t, w.JSON(0, "builds", strings.Fields(flags)...)) {
+			got += build.ID
+		}
+		equal(t, flags, got, want)
+	}
+	contains(t, "the list", w.Quarry("builds").Expect(t, 0).Stdout, first[:10]+"  sub/build.json^app")
+	w.Quarry("builds", "--commit=main").Expect(t, 2, "not a commit")
 }

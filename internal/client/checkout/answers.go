@@ -30,6 +30,7 @@ type answeringFiles struct {
 	// file's paths before it reads the next.
 	unasking bool
 	lacksGit bool // such a recipe has been found in a checkout
+	hidesGit bool // a recipe is to be built as from an archive
 }
 
 var programInput = regexp.MustCompile(`"quarry"\s*:\s*"` + recipe.ProgramReference + `"`)
@@ -37,6 +38,7 @@ var programInput = regexp.MustCompile(`"quarry"\s*:\s*"` + recipe.ProgramReferen
 // Read gives a recipe of an earlier "quarry init" one more input, so that it fails if it looks for .git.
 func (f *answeringFiles) Read(ctx context.Context, name string) ([]byte, error) {
 	data, err := f.Files.Read(ctx, name)
+	f.hidesGit = f.hidesGit || bytes.Contains(data, []byte(recipe.NoGitReference))
 	if f.unasking = err == nil && isOfEarlierInit(data); f.unasking {
 		data = programInput.ReplaceAll(data, []byte(`$0, ".": "`+recipe.GitReference+`./"`))
 	}

@@ -25,6 +25,8 @@ type Snapshot struct {
 	LeftOut []string
 	// LacksGit says that a recipe of an earlier "quarry init" gives its project no .git, in a checkout; only from Seal.
 	LacksGit bool
+	// HidesGit says that a recipe is of "quarry init --no-git", so nothing of git's may be uploaded; only from Seal.
+	HidesGit bool
 
 	stats *filetree.StatCache // may be nil
 }
@@ -87,6 +89,7 @@ func read(
 	if err == nil {
 		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
 		snapshot.LeftOut, snapshot.LacksGit = scanner.LeftOut(), answering.lacksGit
+		snapshot.HidesGit = answering.hidesGit
 	}
 	return snapshot, err
 }

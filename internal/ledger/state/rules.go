@@ -169,7 +169,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	a.dropForgottenReruns(id)
 	build = &wire.Build{
 		Id: id, Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
-		RecipeFile: fact.GetRecipeFile(), Again: fact.GetAgain(),
+		RecipeFile: fact.GetRecipeFile(), Again: fact.GetAgain(), Source: fact.GetSource(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(period),
 		KeptFor: fact.GetKeptFor(), AllStamped: a.noteAccepted(fact),
 	}

@@ -1,7 +1,7 @@
 // Package catalog lists the ledger's builds, newest first.
 //
 // The ledger files builds by id. The order is an index in memory, made by one scan
-// when somebody first asks and dropped a while later, so it costs nothing while
+// when somebody first asks and dropped once nobody does, so it costs nothing while
 // nobody looks and needs no word of the builds that the ledger forgets.
 package catalog
 
@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// lifetime is how long one scan serves.
-	lifetime = 5 * time.Minute
+	// One scan serves until nobody has asked for idleLife. It takes a second for a week's builds, so a dashboard that
+	// many use should seldom wait for it. But the rows of forgotten builds must go at last.
+	idleLife, longestLife = 5 * time.Minute, 6 * time.Hour
 	// rowsPerLock keeps a search from holding up Note.
 	rowsPerLock = 4096
 )
@@ -26,13 +27,6 @@ const (
 type Ledger interface {
 	Build(id string) (*wire.Build, error)
 	EachBuild(visit func(*wire.Build) error) error
-}
-
-// A Filter selects builds. Its zero value selects all.
-type Filter struct {
-	User   *string
-	State  string
-	Before uint64 // if not 0, only those accepted at a lower index of the ledger
 }
 
 // A Catalog is safe for concurrent use.
@@ -47,16 +41,20 @@ type Catalog struct {
 type index struct {
 	rows    []row // oldest first, once scanned
 	scanned bool
+	born    time.Time
+	expiry  *time.Timer
 }
 
 type row struct {
 	accepted    uint64
 	id          string
 	user, state unique.Handle[string]
+	traits      traits
 }
 
 func rowOf(build *wire.Build) row {
-	return row{build.GetAcceptedIndex(), build.GetId(), unique.Make(string(build.GetRequest().GetUser())), unique.Make(build.State())}
+	user := unique.Make(string(build.GetRequest().GetUser()))
+	return row{build.GetAcceptedIndex(), build.GetId(), user, unique.Make(build.State()), traitsOf(build)}
 }
 
 func (r *row) passes(filter Filter) bool {
@@ -104,7 +102,7 @@ func (c *Catalog) Each(filter Filter, visit func(*wire.Build) bool) error {
 				return err
 			}
 			// The id of a forgotten build comes again with its key.
-			if build != nil && build.GetAcceptedIndex() == r.accepted && (filter.State == "" || build.State() == filter.State) && !visit(build) {
+			if build != nil && build.GetAcceptedIndex() == r.accepted && filter.passes(build) && !visit(build) {
 				return nil
 			}
 		}
@@ -119,9 +117,9 @@ func (c *Catalog) next(x *index, filter Filter) (rows []row, before uint64, more
 	if filter.Before != 0 {
 		end, _ = x.find(filter.Before)
 	}
-	start := max(end-rowsPerLock, 0)
+	start, wanted := max(end-rowsPerLock, 0), filter.traits()
 	for _, r := range slices.Backward(x.rows[start:end]) {
-		if before = r.accepted; r.passes(filter) {
+		if before = r.accepted; r.traits.include(wanted) && r.passes(filter) {
 			rows = append(rows, r)
 		}
 	}
@@ -134,9 +132,10 @@ func (c *Catalog) open() (*index, error) {
 	c.mu.Lock()
 	x := c.index
 	if x == nil {
-		x = &index{}
+		x = &index{born: time.Now(), expiry: time.AfterFunc(idleLife, c.drop)}
 		c.index = x
-		time.AfterFunc(lifetime, c.drop)
+	} else if time.Since(x.born) < longestLife {
+		x.expiry.Reset(idleLife)
 	}
 	c.mu.Unlock()
 	if x.scanned {
