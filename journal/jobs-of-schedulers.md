@@ -22,7 +22,7 @@ The first runs with stand-ins on separate machines had five and ten schedulers o
 | A process for the cells beside each evaluator | It needs its own copy of the ledger, or a stream of outcomes, and an operator would have two things to run. |
 | **A scheduler has one job** | It is a rule in the leader, and needs no message. Fewer schedulers also evaluate each rebuild. |
 
-A third is about the part of the cells and their builders' streams in those profiles. Voters are the first to get cells, so with three voters a commit waits for no evaluator. A scheduler keeps its job when another returns, or every fault would move the cells twice. A group of three still shares all work, since it has no scheduler to spare.
+A third is about the part of the cells and their builders' streams in those profiles. Voters are the first to get cells, so with three voters a commit waits for no evaluator. A scheduler keeps its job when another returns, or every fault would move the cells twice. In a group of three the leader hosts all cells, as it does the only one, since a busy leader evaluates nothing anyway. An admin who fixes the number of cells still has them dealt out to all three.
 
 ## A host learnt of commits late
 

@@ -24,6 +24,8 @@ type build struct {
 	// Any number of owners may speak for it, since the last may not yet know that it has moved. All get its answers.
 	owners []*Owner
 	wanted bool // some step, in this epoch
+	// unclaimed has the successes that came while it had no owner, for the next. They are at most its wants.
+	unclaimed []*step.Answer
 	// failed has the failures that it was given, in any epoch. If one is lost on the way, the step must not run again.
 	failed   map[step.ID]*step.Answer
 	observed message.Observations

@@ -88,7 +88,10 @@ func (c *Cell) takeRequests(o *Owner) (more bool) {
 func (c *Cell) join(b *build, o *Owner, restating bool) {
 	if !slices.Contains(b.owners, o) {
 		b.owners, restating = append(b.owners, o), true
-		c.noteOwner(b)
+		if c.noteOwner(b); b.unclaimed != nil {
+			o.outbox().Deliveries = append(o.outbox().Deliveries, message.Delivery{Build: b.id, Answers: b.unclaimed})
+			b.unclaimed = nil
+		}
 	}
 	if restating && b.wanted {
 		c.dispatcher.Restate(b.id)

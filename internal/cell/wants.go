@@ -98,6 +98,8 @@ func (c *Cell) deliver(delivery message.Delivery) {
 	for _, answer := range delivery.Answers {
 		if answer.Failure != nil && b.record != nil { // an invocation may try an action again
 			b.noteFailure(answer)
+		} else if answer.Entry != nil && b.record != nil && len(b.owners) == 0 {
+			b.unclaimed = append(b.unclaimed, answer)
 		}
 	}
 	for i, o := range b.owners {

@@ -9,12 +9,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
-// This file chooses the scheduler of each cell, and replaces a cell whose host serves it badly. The only cell of a farm
-// stays with the leader, which saves a hop for each result. Several are dealt out among the schedulers that are well.
+// This file chooses the scheduler of each cell, and replaces a cell whose host serves it badly.
 //
-// A large group gives each scheduler one job: the leader orders facts, a third of the others host the cells, and the
-// rest evaluate. Evaluation comes in bursts that fill every processor, and needs a heap that takes seconds to collect.
-// Each hop of every build would wait for that in a cell on the same scheduler. See journal/jobs-of-schedulers.md.
+// Evaluation comes in bursts that fill every processor, and needs a heap that takes seconds to collect. Each hop of
+// every build would wait for that in a cell on the same scheduler. So in a small group the leader has the cells, and
+// the others evaluate. In a large one a third of the schedulers host the cells, and the leader only orders facts.
+// A small group shares the cells if an admin has fixed their number above one. See journal/jobs-of-schedulers.md.
 //
 // All who need a cell can reach the leader, if need be by a relay. So a cell that somebody cannot reach comes there.
 
@@ -71,7 +71,9 @@ func (l *Leader) isLargeGroup() bool { return len(l.config.Caches.members().Sche
 
 // hostsAmong returns the schedulers that should share the cells, given the others that may. It is never empty.
 func (l *Leader) hostsAmong(others []string) []string {
-	if !l.isLargeGroup() {
+	if !l.isLargeGroup() && l.division.fixed == 0 {
+		return []string{l.config.Name}
+	} else if !l.isLargeGroup() {
 		return append(others, l.config.Name) // last among equals
 	}
 	// Those that have cells keep the job. Voters get it first, since commits wait for them too.

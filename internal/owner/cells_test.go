@@ -324,6 +324,18 @@ func TestABuildMovesToAnotherOwnerWhileItsStepsRunOn(t *testing.T) {
 	}
 }
 
+func TestTheNextOwnerGetsWhatEndedMeanwhileBeforeItStatesAnyWant(t *testing.T) {
+	f := newFarm(t, 2)
+	old, record := f.addOwner(), f.accept("build")
+	f.want(old.begin(record), 4)
+	f.kill(old)
+	f.finish(nil)
+	next := f.addOwner()
+	next.begin(record).Restate()
+	f.settle()
+	f.wantAnswers(next, 4, 0)
+}
+
 func TestAFailureThatNoOwnerHeardOfIsNotTriedAgain(t *testing.T) {
 	for _, cellDiesToo := range []bool{false, true} {
 		f := newFarm(t, 1)

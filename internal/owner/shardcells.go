@@ -12,7 +12,7 @@ import (
 )
 
 // This file keeps a ShardOwner's streams to the cells open. Invariants:
-//   - After wants may have been lost with a stream, the shard states all again. Until it has heard that it must, no
+//   - After a stream is lost, the shard states that cell's wants again. Until it has heard that it must, no
 //     cell is told that a build has come to rest. A new epoch would stop the steps that it had yet to be asked for.
 //   - An empty answer reaches the shard only after the leader's orders about every fact that its cell knew of. The
 //     build may have moved to another image, and would otherwise ask again with the old one. No other answer waits.
@@ -25,10 +25,9 @@ type CellStream interface {
 
 type cellStreams struct {
 	all      []cellStream
-	lost     bool   // some wants may be, and the shard has not been told
-	restated uint64 // the number of the orders by which it last was
-	probing  bool   // the cells owe a reply
-	probed   time.Duration
+	restated uint64        // the number of the orders by which the shard was last told to state wants again
+	probing  bool          // the cells owe a reply
+	probed   time.Duration // since when
 	waited   time.Duration // for the last reply
 }
 
@@ -36,18 +35,23 @@ type cellStream struct {
 	post   message.Post
 	stream CellStream    // nil between streams
 	heard  bool          // on that stream
+	lost   bool          // some of its wants may be, and the shard has not been told
 	spoke  time.Duration // when the cell last did, on any
 }
 
 // hasStated takes the number of orders that the shard had when it made a Report.
-func (c *cellStreams) hasStated(orders uint64) bool { return !c.lost && orders >= c.restated }
+func (c *cellStreams) hasStated(orders uint64) bool { return !c.anyLost() && orders >= c.restated }
+
+func (c *cellStreams) anyLost() bool {
+	return slices.ContainsFunc(c.all, func(c cellStream) bool { return c.lost })
+}
 
 func (s *ShardOwner) setMap(m message.Map) {
 	if s.cells.all == nil || !proto.Equal(m.Routes.Wire(), s.owner.config.Routes.Wire()) {
 		for number := range s.cells.all {
 			s.hangUp(number)
 		}
-		s.cells.all = make([]cellStream, len(m.Cells))
+		s.cells.all = slices.Repeat([]cellStream{{lost: s.cells.anyLost()}}, len(m.Cells))
 		s.owner.Reroute(m.Routes)
 	}
 	for number, post := range m.Cells {
@@ -62,7 +66,7 @@ func (s *ShardOwner) setMap(m message.Map) {
 func (s *ShardOwner) hangUp(number int) {
 	if c := &s.cells.all[number]; c.stream != nil {
 		c.stream.HangUp()
-		c.stream, c.heard, s.cells.lost = nil, false, true
+		c.stream, c.heard, c.lost = nil, false, true
 		s.owner.Disconnect(number)
 	}
 }
@@ -71,7 +75,7 @@ func (s *ShardOwner) dial() {
 	for number := range s.cells.all {
 		switch c := &s.cells.all[number]; {
 		case c.post == message.Post{}:
-			s.cells.lost = true
+			c.lost = true
 		case c.stream == nil:
 			c.stream = s.config.Dial(number, c.post)
 			s.owner.Connect(number, c.stream)
@@ -135,13 +139,19 @@ func isEmpty(a *step.Answer) bool { return a.Entry == nil && a.Failure == nil &&
 
 // restateIfDue waits until every cell has been heard, or the wants might be lost again.
 func (s *ShardOwner) restateIfDue() {
-	if !s.cells.lost || slices.ContainsFunc(s.cells.all, func(c cellStream) bool { return !c.heard }) {
+	if !s.cells.anyLost() || slices.ContainsFunc(s.cells.all, func(c cellStream) bool { return !c.heard }) {
 		return
 	}
-	for _, handle := range slices.Sorted(maps.Keys(s.builds)) {
-		if b := s.builds[handle]; b.assigned {
-			b.Restate()
+	handles := slices.Sorted(maps.Keys(s.builds))
+	lost, routes := make([]bool, len(s.cells.all)), s.owner.config.Routes
+	for number := range s.cells.all {
+		lost[number], s.cells.all[number].lost = s.cells.all[number].lost, false
+		for _, handle := range handles {
+			if b := s.builds[handle]; b.assigned && lost[number] {
+				b.restateTo(number)
+			}
 		}
 	}
-	s.outbox().Restate, s.cells.lost, s.cells.restated = true, false, s.toShard.sent+1
+	s.outbox().Restate = func(task *step.Task) bool { return lost[routes.Cell(task)] }
+	s.cells.restated = s.toShard.sent + 1
 }

@@ -37,7 +37,8 @@ type ShardOwner struct {
 	owner   *Owner
 	config  ShardConfig
 	builds  map[shard.Handle]*shardBuild
-	ended   []*shardBuild // that are still kept, in order
+	ended   []*shardBuild  // that are still kept, in order
+	held    []shard.Handle // sorted: the builds that the shard has from earlier streams
 	cells   cellStreams
 	toShard toShard
 	news    news
@@ -108,6 +109,9 @@ func (s *ShardOwner) assign(record *wire.Build) {
 		b.Build = s.owner.Begin(record, func(answers []*step.Answer) { s.deliver(b, answers) })
 		b.changed = func() { s.noteStatus(b) }
 		s.builds[b.handle] = b
+		if _, held := slices.BinarySearch(s.held, b.handle); held {
+			b.Restate() // so that cells which have its wants answer them at once, however long the restating takes
+		}
 	} else if !b.assigned {
 		b.Recording.SetRested(false)
 		b.Restate()
@@ -134,6 +138,9 @@ func (s *ShardOwner) end(b *shardBuild) {
 
 // HearShard takes the shard's next Report.
 func (s *ShardOwner) HearShard(report *shard.Report) {
+	if len(report.Holding) > 0 {
+		s.held = report.Holding
+	}
 	s.owner.Release(report.Released, report.ReleasedGroups)
 	stated := s.cells.hasStated(report.Load.Orders)
 	for i := range report.Updates {

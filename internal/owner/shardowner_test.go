@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -20,6 +21,7 @@ type middle struct {
 	reports []*shard.Report
 	orders  []*shard.Orders
 	cell    *cellEnd // the latest
+	dialled []*cellEnd
 }
 
 type cellEnd struct{ updates []message.BuildUpdate }
@@ -36,8 +38,12 @@ func newMiddle() *middle {
 	m.ShardOwner = owner.NewShardOwner(owner.ShardConfig{
 		ToLeader: func(report *shard.Report) { m.reports = append(m.reports, report) },
 		ToShard:  func(orders *shard.Orders) { m.orders = append(m.orders, orders) },
-		Dial:     func(int, message.Post) owner.CellStream { m.cell = new(cellEnd); return m.cell },
-		Now:      time.Now,
+		Dial: func(int, message.Post) owner.CellStream {
+			m.cell = new(cellEnd)
+			m.dialled = append(m.dialled, m.cell)
+			return m.cell
+		},
+		Now: time.Now,
 	})
 	record := &wire.Build{Id: "build", AcceptedIndex: handle, Request: &wire.BuildRequest{KeepGoing: true}}
 	m.HearLeader(&shard.Orders{Cells: inEpoch(0), Applied: handle, Assigned: []*wire.Build{record}})
@@ -76,15 +82,51 @@ func TestANewEpochHearsOfARestOnlyAfterTheWants(t *testing.T) {
 	}
 	m.HearLeader(&shard.Orders{Cells: inEpoch(1), Applied: handle})
 	m.tell(2, rested)
-	if m.orders[len(m.orders)-1].Restate {
+	if m.orders[len(m.orders)-1].Restate != nil {
 		t.Fatal("the shard is to restate before the new epoch has been heard")
 	}
 	m.answer(0)
-	if m.tell(2, rested); heardOfRest() || !m.orders[len(m.orders)-1].Restate {
+	if m.tell(2, rested); heardOfRest() || m.orders[len(m.orders)-1].Restate == nil {
 		t.Fatalf("the new epoch has %+v, and the shard %+v", m.cell.updates, m.orders[len(m.orders)-1])
 	}
 	if m.tell(len(m.orders), rested); !heardOfRest() {
 		t.Error("the new epoch never hears of the rest")
+	}
+}
+
+func TestOnlyAReplacedCellHearsItsWantsAgain(t *testing.T) {
+	m, routes := newMiddle(), route.Even(2)
+	var ends []*cellEnd
+	post := func(number uint64) message.Post {
+		return message.Post{Host: "host", Epoch: message.Epoch{Number: number}}
+	}
+	for _, second := range []uint64{2, 3} {
+		m.dialled = nil
+		m.HearLeader(&shard.Orders{Cells: message.Map{Routes: routes, Cells: []message.Post{post(1), post(second)}}.Wire()})
+		for _, end := range m.dialled {
+			m.HearCell(end, &message.Answers{})
+		}
+		if ends = append(ends, m.dialled...); second == 3 {
+			ends[0].updates = nil
+		}
+		m.Flush()
+	}
+	if len(ends) != 3 || len(ends[0].updates) != 0 || len(ends[2].updates) != 1 {
+		t.Fatalf("the cells have heard %+v", ends)
+	}
+	for i := range 20 {
+		if chosen := m.orders[len(m.orders)-1].Restate(task(i)); chosen != (routes.Cell(task(i)) == 1) {
+			t.Errorf("a step of cell %d is stated again: %v", routes.Cell(task(i)), chosen)
+		}
+	}
+}
+
+func TestCellsHearAtOnceOfABuildThatTheShardHadBefore(t *testing.T) {
+	m := newMiddle()
+	m.HearShard(&shard.Report{Holding: []shard.Handle{1}})
+	m.HearLeader(&shard.Orders{Assigned: []*wire.Build{{Id: "held", AcceptedIndex: 1}, {Id: "new", AcceptedIndex: 2}}})
+	if m.Flush(); len(m.cell.updates) != 1 || m.cell.updates[0].Build != "held" {
+		t.Errorf("the cell has heard %+v", m.cell.updates)
 	}
 }
 

@@ -51,8 +51,14 @@ func (b *Build) Update(news News) {
 
 // Restate says that the build's evaluation has changed or reconnected, and may repeat wants from now on.
 func (b *Build) Restate() {
+	for number := range b.owner.cells {
+		b.restateTo(number)
+	}
+}
+
+func (b *Build) restateTo(cell int) {
 	b.lacksRoom = false
-	b.owner.tellAll(message.BuildUpdate{Build: b.id, Restating: true})
+	b.owner.cells[cell].update(message.BuildUpdate{Build: b.id, Restating: true})
 }
 
 func (o *Owner) tellAll(update message.BuildUpdate) {

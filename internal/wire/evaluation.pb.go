@@ -38,7 +38,6 @@ type EvaluatorOrders struct {
 	Applied       uint64          `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	Cells         *CellMap        `protobuf:"bytes,14,opt,name=cells,proto3" json:"cells,omitempty"`
 	Ended         []uint64        `protobuf:"varint,15,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	Restate       bool            `protobuf:"varint,16,opt,name=restate,proto3" json:"restate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,13 +168,6 @@ func (x *EvaluatorOrders) GetEnded() []uint64 {
 		return x.Ended
 	}
 	return nil
-}
-
-func (x *EvaluatorOrders) GetRestate() bool {
-	if x != nil {
-		return x.Restate
-	}
-	return false
 }
 
 // Where the cells are. Package cell/message says what the fields mean.
@@ -1000,7 +992,7 @@ var File_evaluation_proto protoreflect.FileDescriptor
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
 	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\n" +
-	"fact.proto\x1a\fpieces.proto\"\xc0\x03\n" +
+	"fact.proto\x1a\fpieces.proto\"\xa6\x03\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1016,8 +1008,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\aaccused\x18\v \x01(\x06R\aaccused\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12(\n" +
 	"\x05cells\x18\x0e \x01(\v2\x12.quarry.v1.CellMapR\x05cells\x12\x14\n" +
-	"\x05ended\x18\x0f \x03(\x04R\x05ended\x12\x18\n" +
-	"\arestate\x18\x10 \x01(\bR\arestate\"b\n" +
+	"\x05ended\x18\x0f \x03(\x04R\x05ended\"b\n" +
 	"\aCellMap\x12,\n" +
 	"\x06routes\x18\x01 \x01(\v2\x14.quarry.v1.CellTableR\x06routes\x12)\n" +
 	"\x05posts\x18\x02 \x03(\v2\x13.quarry.v1.CellPostR\x05posts\"\xdc\x01\n" +

@@ -113,7 +113,7 @@ func (n *namedOrders) note(orders *shard.Orders) {
 	for _, record := range orders.Assigned {
 		n.named[record.GetAcceptedIndex()] = n.count
 	}
-	if orders.Restate {
+	if orders.Restate != nil {
 		n.all = n.count
 	}
 }
@@ -203,7 +203,7 @@ func connectShard(o *ownerLife, to *schedulerLife) *shardLink {
 }
 
 func (s *shardLink) send(orders *shard.Orders) {
-	if orders.Restate {
+	if orders.Restate != nil {
 		s.owner.unsure = false
 		s.owner.cluster.checker.tally[tallyRestated]++
 	}
@@ -212,7 +212,9 @@ func (s *shardLink) send(orders *shard.Orders) {
 	s.end.Send(func() {
 		s.far.sample()
 		s.far.received++
-		s.far.shard.Receive(s.far, shard.ToOrders(message))
+		decoded := shard.ToOrders(message)
+		decoded.Restate = orders.Restate
+		s.far.shard.Receive(s.far, decoded)
 	})
 }
 

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
@@ -180,26 +178,5 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		s.wake(e)
 	} else if b.answered = b.evicted; b.evicted && (b.open() == 0 || anyFailed) {
 		s.revive(b)
-	}
-}
-
-// restate has all that the build waits for sent on the present stream, the most urgent first.
-func (s *Shard) restate(b *build) {
-	b.outbox = outbox{session: s.session, account: &account{session: s.session}}
-	b.unsent = make([]unsentWant, 0, b.wants.count)
-	for w := range b.wants.all() {
-		b.unsent = append(b.unsent, unsentWant{held: w.held, remaining: time.Duration(w.remaining)})
-	}
-	slices.SortFunc(b.unsent, func(a, b unsentWant) int {
-		if a.remaining != b.remaining {
-			return cmp.Compare(b.remaining, a.remaining)
-		}
-		return a.held.step.id.Compare(b.held.step.id)
-	})
-	if b.restateGroups(); b.hasUnsent() {
-		b.queued, s.session.backlog = true, append(s.session.backlog, b)
-		s.session.stream.Notify()
-	} else if b.ending != nil || b.latest.Rested {
-		s.noteChanged(b)
 	}
 }

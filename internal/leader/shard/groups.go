@@ -179,18 +179,6 @@ func (s *Shard) endMembers(b *build, w *groupWant, members step.Mask) {
 	}
 }
 
-// restateGroups comes once b's single wants are in line for a new stream.
-func (b *build) restateGroups() {
-	all := b.sortedGroups()
-	open := make([]step.Mask, len(all))
-	for i, w := range all {
-		open[i], w.open, w.unsent = w.open, 0, 0
-	}
-	for i, w := range all {
-		b.state(w, open[i])
-	}
-}
-
 // sortedGroups gives an order that a simulation can replay.
 func (b *build) sortedGroups() []*groupWant {
 	return slices.SortedFunc(maps.Values(b.groups), func(a, b *groupWant) int {

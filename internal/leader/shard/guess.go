@@ -70,7 +70,7 @@ func (e *Evaluation) speculate(generator *step.Task, asked []recipe.Reference) {
 		failed: map[step.ID]*step.Answer{}, guess: g,
 	}
 	s.builds[guessed.handle], b.guesses = guessed, append(b.guesses, guessed)
-	s.restate(guessed)
+	s.open(guessed)
 	s.start(guessed)
 }
 

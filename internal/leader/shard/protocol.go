@@ -59,8 +59,9 @@ type Orders struct {
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery
-	// Restate has all builds state their wants again. Release 0.9 does not know it.
-	Restate bool
+	// Restate, if set, has all builds state again those of their wants that it chooses. It is never encoded, since
+	// only a Shard of release 0.9 is in another process than its owner.
+	Restate func(*step.Task) bool
 }
 
 // A Delivery answers some wants of one build.

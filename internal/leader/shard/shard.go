@@ -257,10 +257,11 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 			s.answer(b, delivery.Answers)
 		}
 	}
-	if orders.Restate {
+	if orders.Restate != nil {
+		chosen := newChoice(orders.Restate)
 		for _, b := range s.sorted() {
 			if b.session == s.session && b.guess == nil && b.ending == nil {
-				s.restate(b)
+				s.restate(b, chosen)
 			}
 		}
 	}
@@ -296,7 +297,7 @@ func (s *Shard) assign(record *wire.Build) {
 		}
 	}
 	if b.session != s.session {
-		s.restate(b)
+		s.open(b)
 	}
 }
 

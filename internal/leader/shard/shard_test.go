@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,6 +115,17 @@ func TestANewLeaderHearsOfAllThatIsUnanswered(t *testing.T) {
 	h.Receive(h.stream, &Orders{Assigned: []*wire.Build{record}})
 	if got := h.wanted(); !slices.Equal(got, []string{"a2", "a0"}) || len(h.started) != 1 {
 		t.Errorf("it wants %v after %d evaluations", got, len(h.started))
+	}
+}
+
+func TestOnlyTheChosenWantsAreStatedAgain(t *testing.T) {
+	h := newHost(t)
+	h.begin("a", 3)
+	h.wanted()
+	h.begin("unsent", 2)
+	h.Receive(h.stream, &Orders{Restate: func(task *step.Task) bool { return strings.HasSuffix(task.Name, "1") }})
+	if got := slices.Sorted(slices.Values(h.wanted())); !slices.Equal(got, []string{"a1", "unsent0", "unsent1"}) {
+		t.Errorf("it wants %v", got)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // Wire returns the orders as they are sent. An answer for many builds is sent once.
 func (o *Orders) Wire() *wire.EvaluatorOrders {
 	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Allowance: o.Allowance, Accused: o.Accused, Dropped: o.Dropped, Assigned: o.Assigned}
-	message.Applied, message.Cells, message.Ended, message.Restate = o.Applied, o.Cells, o.Ended, o.Restate
+	message.Applied, message.Cells, message.Ended = o.Applied, o.Cells, o.Ended
 	sent := map[*step.Answer]*wire.SharedAnswer{}
 	for _, delivery := range o.Deliveries {
 		for _, answer := range delivery.Answers {
@@ -33,8 +33,7 @@ func (o *Orders) Wire() *wire.EvaluatorOrders {
 // ToOrders undoes Wire.
 func ToOrders(message *wire.EvaluatorOrders) *Orders {
 	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()), Allowance: message.GetAllowance(), Accused: message.GetAccused(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
-	orders.Applied, orders.Restate = message.GetApplied(), message.GetRestate()
-	orders.Cells, orders.Ended = message.GetCells(), message.GetEnded()
+	orders.Applied, orders.Cells, orders.Ended = message.GetApplied(), message.GetCells(), message.GetEnded()
 	places := map[Handle]int{}
 	for _, shared := range message.GetAnswers() {
 		answer := &step.Answer{

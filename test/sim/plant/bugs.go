@@ -130,8 +130,8 @@ var bugs = []bug{
 		"TestFollowerReliesOnAReceiptThatItCannotKnowIsStale",
 	},
 	{
-		"a want that is not restated", "internal/leader/shard/build.go",
-		"b.unsent = append(b.unsent, unsentWant{held: w.held, remaining: time.Duration(w.remaining)})",
+		"a want that is not restated", "internal/leader/shard/restate.go",
+		"again = append(again, unsentWant{held: w.held, remaining: time.Duration(w.remaining)})",
 		"_ = time.Duration(w.remaining)",
 		storms,
 	},
@@ -428,7 +428,7 @@ var bugs = []bug{
 	},
 	{
 		"cells: wants that a new epoch never hears of", "internal/leader/shard/shard.go",
-		"if orders.Restate {", "if false {",
+		"if orders.Restate != nil {", "if false {",
 		roamingCells,
 	},
 	{
@@ -533,7 +533,7 @@ var bugs = []bug{
 	},
 	{
 		"hosts: a cell that stays though its ledger lags", "internal/leader/hosts.go",
-		"case l.now-c.caughtUp > hostPatience:", "case false:",
+		"case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c):", "case false:",
 		"TestACellLeavesAHostInTrouble",
 	},
 	{
