@@ -26,6 +26,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
@@ -126,6 +127,8 @@ type World interface {
 	Expect(upcoming []step.Upcoming)
 	// Move passes moves to the ledger. They may be lost.
 	Move(moves []*wire.RecordMove)
+	// Idle lets some time pass, in which the build needs no processor.
+	Idle(ctx context.Context, duration time.Duration) error
 	// Full says whether the build must hear of some of its wants before it goes on, since memory has no room for more.
 	Full() bool
 	// Await shows the build's progress, and waits for news. stated is false if it only waits because the World is Full.
@@ -306,11 +309,16 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	return false, b.await(ctx, true)
 }
 
+// A build waits so long for one that is ahead of it, which may be stuck at the cache: see graph/follow.go.
+const followingPause, mostFollowing = 10 * time.Millisecond, 3 * time.Second
+
 // evaluate runs the graph, and meets its needs, until only answers can move it.
 func (b *Build) evaluate(ctx context.Context) error {
-	g := b.graph
+	g, patience := b.graph, mostFollowing
+	defer g.EndTrail()
 	for g.Busy() {
 		if len(g.Asks)+len(g.Searches) == 0 && b.world.Full() {
+			g.EndTrail()
 			if err := b.await(ctx, false); err != nil {
 				return err
 			}
@@ -327,6 +335,13 @@ func (b *Build) evaluate(ctx context.Context) error {
 				return err
 			}
 		}
+		for ; g.Ahead != nil && !g.Ahead.Ended() && patience > 0; patience -= followingPause {
+			g.EndTrail()
+			if err := b.world.Idle(ctx, followingPause); err != nil {
+				return err
+			}
+		}
+		g.Ahead = nil
 	}
 	return nil
 }

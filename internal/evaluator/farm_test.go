@@ -80,6 +80,7 @@ type build struct {
 	grouped  map[step.ID]askedInGroups
 	waiting  bool
 	woken    bool
+	idle     time.Duration
 	news     evaluator.News
 	result   *evaluator.Result
 	ending   query.Ending
@@ -319,6 +320,11 @@ func (*build) Silence() time.Duration                         { return 0 }
 func (*build) Current([]content.Receipt) bool                 { return true }
 func (b *build) Sleep(context.Context, time.Duration) error   { return b.pause() }
 func (b *build) Compute(_ context.Context, work func()) error { work(); return b.pause() }
+
+func (b *build) Idle(_ context.Context, duration time.Duration) error {
+	b.idle += duration
+	return b.pause()
+}
 
 func (b *build) Wake()                           { b.woken = true }
 func (b *build) Expect(upcoming []step.Upcoming) { b.upcoming = append(b.upcoming, upcoming...) }

@@ -121,7 +121,7 @@ func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 		if best == nil || cmp.Or(
 			cmp.Compare(b.gaveUp.by[e], b.gaveUp.by[best]), cmp.Compare(e.trouble, best.trouble),
 			cmp.Compare(e.diedUnder(b), best.diedUnder(b)), cmp.Compare(l.cost(e), l.cost(best)),
-			cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
+			l.compareRuns(e, best), cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
 		) < 0 {
 			best = e
 		}
@@ -205,6 +205,7 @@ func (l *Leader) assign(b *Build, e *Evaluator) {
 		l.counts.OwnEvaluations++
 	}
 	l.allow(e)
+	l.runs.note(e)
 	b.evaluator, b.starting, e.builds[b.handle()] = e, true, b
 	b.owners = append(slices.DeleteFunc(b.owners, func(c *connection) bool { return c == e.connection }), e.connection)
 	was := b.Status

@@ -107,6 +107,7 @@ type Leader struct {
 
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
+	runs       runs
 	workload   workload
 	trial      trial
 	stamped    []content.Receipt // see shard.Report

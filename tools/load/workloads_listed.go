@@ -106,7 +106,8 @@ func (l *listing) time(ctx context.Context, label string, client runner.Client, 
 		return 0, fmt.Errorf("%s: %w", label, err)
 	}
 	elapsed := build.End.Sub(build.Start)
-	l.printf("%s: ran %d of %d steps in %.3f s\n  %s; peak client memory %d MiB\n", label, executions, l.steps, elapsed.Seconds(), used, build.Memory>>20)
+	l.printf("%s: ran %d of %d steps in %.3f s, by phase %v\n  %s; peak client memory %d MiB\n",
+		label, executions, l.steps, elapsed.Seconds(), build.Phases, used, build.Memory>>20)
 	if l.ninja != "" {
 		err = l.timeNinja(ctx, label)
 	}

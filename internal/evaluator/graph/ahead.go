@@ -123,8 +123,8 @@ func (d durations) longest(in *instance, pages []*Page) (names []string) {
 	return names
 }
 
-func (k *walker) isLead(in *instance, name string) bool {
-	return len(k.turn.leads) > 0 && k.turn.leads[lead{in, k.memo.consumers.place(in, name)}]
+func (g *ground) isLead(in *instance, name string) bool {
+	return len(g.turn.leads) > 0 && g.turn.leads[lead{in, g.memo.consumers.place(in, name)}]
 }
 
 // lookAhead begins the most urgent of a step's dependencies, and says whether the others should wait.

@@ -64,6 +64,7 @@ type Needs struct {
 	Searches []*Ask           // of workspace steps
 	Groups   []step.GroupWant // to be wanted without a look-up: see groupwait.go
 	Retain   []*Result
+	Ahead    *Trail // of a graph that this one had better wait for: see follow.go
 }
 
 // A Graph is one evaluation of a build. It is not safe for concurrent use.
@@ -100,6 +101,8 @@ type ground struct {
 	failures failures
 	progress Progress
 	turn     turn
+
+	following following
 }
 
 // turn is the scratch space of Advance.
@@ -135,6 +138,7 @@ func New(config Config, memo *Memo) *Graph {
 
 // Restart forgets all progress, but not which identities have been wanted.
 func (g *Graph) Restart() {
+	g.EndTrail()
 	g.Waits.forgetNodes()
 	g.assemble()
 }
@@ -219,6 +223,8 @@ func (g *ground) hasBudget() bool {
 
 // Advance does one turn's work.
 func (g *Graph) Advance() {
+	g.memo.atWork.Add(1)
+	defer g.memo.atWork.Add(-1)
 	if g.work(); g.turn.recounts && !g.Ended() {
 		g.Restart()
 	}

@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"encoding/binary"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -93,6 +92,7 @@ func (d *identifier) identify(n *node, page *Page, inputs []*content.Node) *reso
 			return r
 		}
 	}
+	d.noteUnidentified(n, page, inputs)
 	u := &d.turn.unidentified
 	u.serial++
 	heap.Push(u, &identification{
@@ -148,7 +148,7 @@ func (rs *resolver) identifyBatch() (full bool) {
 		full = len(jobs) == size || work >= WorkPerTurn
 	}
 	u.batch, rs.turn.budget = len(jobs), rs.turn.budget-work
-	done := rs.identifier.runJobs(jobs, min(1+work/workPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
+	done := rs.identifier.runJobs(jobs, min(1+work/workPerWorker, maxWorkers))
 	for _, job := range jobs[done:] {
 		heap.Push(u, job)
 	}
@@ -164,8 +164,12 @@ func (rs *resolver) identifyBatch() (full bool) {
 
 // runJobs returns how many it has run. What a merge costs is known only afterwards, so each worker stops once it has done a turn's worth.
 func (d *identifier) runJobs(jobs []*identification, workers int) (done int) {
+	// Helpers take only those of evaluation's processors that no graph uses. The rest are for the scheduler's loops.
+	helpers := min(int32(workers-1), max(int32(d.memo.Processors)-d.memo.atWork.Load(), 0))
+	d.memo.atWork.Add(helpers)
+	defer d.memo.atWork.Add(-helpers)
 	var taken atomic.Int64
-	inParallel(workers, func() {
+	inParallel(1+int(helpers), func() {
 		var mounts []content.Mount
 		for bytes := int64(0); bytes < identifiedBytesPerTurn; {
 			i := int(taken.Add(1)) - 1

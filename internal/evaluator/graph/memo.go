@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -11,6 +12,9 @@ import (
 // come to. Neighbouring commits share nearly all of that. It is
 // safe for concurrent use, and forgetting any of it costs only time.
 type Memo struct {
+	// Processors bounds the helpers of its graphs. It must not change once a graph has begun.
+	Processors int
+
 	directories *memo.Table[*content.Directory]
 	pages       *memo.Table[*Page]       // a first page under the digest of its recipe
 	siblings    *memo.Table[content.Ref] // the last page offered that began with a step's name, by its hash
@@ -21,7 +25,9 @@ type Memo struct {
 	fans        *memo.Table[*fan]        // by fanKey
 	durations   durations
 	consumers   consumers
+	marks       marks
 	epoch       atomic.Uint64
+	atWork      atomic.Int32 // goroutines that advance a graph, or help one
 }
 
 // A Memo of 1 GiB has places for the durations and the consumers of a million names.
@@ -31,6 +37,7 @@ const bytesPerName = 1 << 10
 func NewMemo(limit int64) *Memo {
 	const slotBytes = 100
 	m := &Memo{
+		Processors:  runtime.GOMAXPROCS(0),
 		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Footprint() }),
 		pages:       memo.New(limit/2, (*Page).weigh),
 		siblings:    memo.New(limit/64, func(content.Ref) int64 { return slotBytes }),

@@ -84,7 +84,7 @@ func (s *Shard) start(b *build) {
 	e := &Evaluation{shard: s, build: b, request: b.request, memo: s.memo, woken: s.host.Now()}
 	b.evaluation = e
 	b.evaluations++
-	s.load.Busy++
+	s.setBusy(e, true)
 	e.task = s.host.Start(e)
 }
 
@@ -92,7 +92,7 @@ func (s *Shard) start(b *build) {
 func (s *Shard) detach(b *build) {
 	e := b.evaluation
 	s.memory.charge(e, 0)
-	s.load.Busy -= count(!e.resting)
+	s.setBusy(e, false)
 	b.evaluation, e.news = nil, evaluator.News{}
 }
 

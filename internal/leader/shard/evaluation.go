@@ -45,6 +45,7 @@ type Evaluation struct {
 	task     Task
 	news     evaluator.News
 	resting  bool
+	busy     bool // it counts in Load.Busy
 	woken    time.Time
 	bytes    int64 // that it is charged
 	asked    int64
@@ -98,12 +99,16 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 
 func (s *Shard) noteEvaluating(e *Evaluation) { e.build.latest.Evaluating += s.host.Now().Sub(e.woken) }
 
+func (s *Shard) setBusy(e *Evaluation, busy bool) {
+	s.load.Busy, e.busy = s.load.Busy+count(busy)-count(e.busy), busy
+}
+
 func (s *Shard) wake(e *Evaluation) {
 	if e.resting {
 		s.noteAtWork(e.build)
 		e.resting, e.woken = false, s.host.Now()
 		e.doing(Evaluating)
-		s.load.Busy++
+		s.setBusy(e, true)
 		e.task.Wake()
 	}
 }
@@ -130,7 +135,7 @@ func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress, stated bool
 		s.noteEvaluating(e)
 		e.resting = true
 		e.doing(Resting)
-		s.load.Busy--
+		s.setBusy(e, false)
 		if e.reserved > 0 {
 			e.reserved = 0
 			s.memory.charge(e, e.asked)
@@ -271,9 +276,23 @@ func (s *Shard) batchPause(e *Evaluation) time.Duration {
 	return pause
 }
 
+func (w *world) Idle(ctx context.Context, duration time.Duration) error {
+	setBusy := func(busy bool) {
+		s := w.e.shard
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if w.e.build.evaluation == w.e {
+			s.setBusy(w.e, busy)
+		}
+	}
+	setBusy(false)
+	defer setBusy(true)
+	return w.Runtime.Sleep(ctx, duration)
+}
+
 func (w *world) Await(ctx context.Context, progress evaluator.Progress, stated bool) (evaluator.News, error) {
 	if progress.Wanted > manyWants {
-		if err := w.Runtime.Sleep(ctx, w.e.shard.batchPause(w.e)); err != nil {
+		if err := w.Idle(ctx, w.e.shard.batchPause(w.e)); err != nil {
 			return evaluator.News{}, err
 		}
 	}

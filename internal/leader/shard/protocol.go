@@ -91,7 +91,7 @@ type Load struct {
 	Applied    uint64 // the last fact in its copy of the ledger
 	Orders     uint64 // how many it has received on this stream
 	Processors int
-	Busy       int     // builds that wait for no builder
+	Busy       int     // builds that wait neither for a builder nor for each other
 	Queued     int     // those of them that wait for a processor
 	Stalled    int     // see Status
 	Memory     float64 // the part of its budget that it could not free

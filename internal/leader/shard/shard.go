@@ -115,6 +115,7 @@ func (s *Shard) reset() {
 		s.session.stream.HangUp()
 	}
 	s.memo, s.loads = evaluator.NewMemo(s.config.MemoBytes), s.config.Ledger.Position().Loads
+	s.memo.Graphs.Processors = s.config.Processors
 	s.history = speculate.NewHistory(s.config.MemoBytes / viewsDivisor)
 	s.views = query.NewCache(s.config.MemoBytes/viewsDivisor, s.memo)
 	s.builds, s.relied, s.session, s.told = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
