@@ -43,3 +43,8 @@ A limit in each builder would let 400 builders send 400 times as many requests, 
 | npm | Its cache, by a step that only merges | npm looks a tarball up by its hash before it reads any index, but only if the lock file has its URL. For one that has none, the generator also writes the index and a short answer of the registry. Writing `node_modules` would imitate npm's links, bins and scripts. |
 | Cargo | A directory for each crate, unpacked by `tar` | A local registry would need an index, which the lock file cannot give. |
 | Go | A copy of every package of each required module, with `modules.txt` | The real `go mod vendor` reads the project's sources, so each edit would run it again. A merge would not do, since `modules.txt` needs each module's packages and its version of the language. |
+
+## Real projects
+
+- **npm.** vscode-json-languageservice 6.0.0-next.5 was refused by name for its one git dependency. Without that, its 18 packages were fetched, and `tsc` 6.0 wrote the same 126 files as after `npm ci` on the desk.
+- **Cargo.** hexyl 0.8.0 built from 31 crates with `cargo build --frozen`, and printed what the desk's build did. The crates were Debian's sources, packed again and served on loopback, so the lock file was made for them. Neither crates.io nor a lock file with its checksums was tried.

@@ -38,10 +38,28 @@ With two, and with plain string functions in place of regular expressions for go
 ## Real projects
 
 Quarry itself (1,015 steps), fzf 0.65.2 and Alertmanager 0.28.1 gave the bytes of go. So did small programs with `-race`, `-buildmode=pie`, a profile, `GOEXPERIMENT`, and for other systems.
-The packages of fzf and Alertmanager had the verdicts of `go test`, with the same four failures. The tests of Quarry itself were not run this way.
+The packages of fzf and Alertmanager had the verdicts of `go test`, with the same four failures.
+
+Of Quarry's own tests, those of 23 packages ran as steps, chosen by a pattern: `sandbox`, `content`, `step`, `wire`, `filetree`, `git`, `gobuild`, `test/manual` and others that need no cluster.
+All but `sandbox` passed, as with `go test`, though one test of `filetree` skipped for the file system of `/tmp`. The failures of `sandbox` were for namespaces, which a step cannot create, and two for `/var/tmp`, which it does not have.
 
 [The figures](../docs/performance.md#go) meet the aim for an edit, and miss that for a cold build, which is 1.2 times the CPU of go. Of the 80 s that are too many, about 17 s are the start of `quarry` in each step, at 23 ms.
-The rest was not profiled. It includes fetching, unpacking and storing every module that `go.mod` lists, and storing each archive. A new import costs 8 s more than with go, since both generators run, one after the other.
+A new import costs 8 s more than with go, since both generators run, one after the other.
+
+## Where a cold build's CPU goes
+
+A profile of Alertmanager on three cores, with one scheduler and one cache node, gave 127 s to the compiler and about 10 s to go's other tools. `quarry` took 23 s inside the steps, of which 18 ms in each of 750 are its start. The builder took 22 s, and the other nodes 7 s.
+On 32 cores, with three nodes of each kind, the builder took 38 s, the cache nodes 17 s and the schedulers 8 s. go needs 142 s in all, so the nodes alone are past the aim of 1.2. They also fetch and unpack the modules, which go already has in that comparison.
+
+The steps now start `quarry` with one thread and a larger first heap, and give the compiler and vet four threads, so that their collectors do not run on every idle core. The two changes were not timed apart.
+In three pairs of runs, the cold build took 400 and 340, 297 and 216, and 252 and 246 s of CPU, before and after. The host was so unsteady that go itself took 328, 223 and 142 s, so the size of that gain is not known.
+
+What is left to try is a small program of its own for the steps, and unpacking each module once, where the hash and the extraction now each inflate it.
+
+## Single tests
+
+`quarry test` adds its choice to the command of the generator, which then plans only the chosen packages. A step for each test function would link its package's program again each time, and run `TestMain` as often.
+The report is made from the frames that `-test.v=test2json` prints, since recent releases of Go ship no `test2json`, and a parser of plain `-v` takes a test's own output for verdicts. The output `tests` does not use that flag, which a test can notice, so the two share their compiles but not their runs.
 
 ## What was wrong at first
 

@@ -171,7 +171,7 @@ func (m *modules) addFetches(o Options, r *Recipe, flags map[string]string) (*re
 		}
 		cache.Inputs[name+"@"+number] = fetched
 		// A fetch is a hit by its hash alone, so it may hold another version than the one that go.sum names.
-		check, file := o.newStep("perform"), path.Join("checks", name+"@"+number)
+		check, file := o.newWorker("perform"), path.Join("checks", name+"@"+number)
 		check.Inputs["module"], check.Inputs[taskInput] = fetched, local(file)
 		check.Outputs = map[string]string{"out": "ziphash"}
 		cache.Inputs["cache/download/"+name+"/@v/"+number+".ziphash"] = r.add("check "+line.String(), check) + "^out"

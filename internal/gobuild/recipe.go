@@ -57,6 +57,16 @@ func (o Options) newStep(arguments ...string) *recipeStep {
 	}
 }
 
+// frugal makes this program cheaper to start, with few threads and no early collection. See journal/go-packages.md.
+var frugal = variables{"GOMAXPROCS": "1", "GOGC": "800"}
+
+// newWorker returns a step that runs this program for a short while, on one thread.
+func (o Options) newWorker(work string) *recipeStep {
+	s := o.newStep(work)
+	s.Env = frugal
+	return s
+}
+
 // newGenerator returns a step that runs this program with these options, and offers a recipe as "build".
 func (o Options) newGenerator(arguments ...string) *recipeStep {
 	s := o.newStep(append(arguments, "--dir="+o.Dir)...)

@@ -264,6 +264,11 @@ func (s *script) add(file string, c command) {
 	a.commands = append(a.commands, c)
 }
 
+// toolThreads bounds those of a compile or a vet. Its collector would otherwise run on every idle core of the builder.
+const toolThreads = "4"
+
+func isConcurrency(flag string) bool { return strings.HasPrefix(flag, "-c=") }
+
 // addTool takes out of the arguments what depends on the outline, or on this machine.
 func (a *action) addTool(c command) {
 	for i, word := range c.Args {
@@ -275,10 +280,11 @@ func (a *action) addTool(c command) {
 			c.Args[i] = buildIDGap
 		}
 	}
-	if path.Base(c.Args[0]) == "compile" { // how many functions it compiles at once
-		if i := slices.IndexFunc(c.Args, func(word string) bool { return strings.HasPrefix(word, "-c=") }); i >= 0 {
-			c.Args[i] = "-c=4"
-		}
+	if i := slices.IndexFunc(c.Args, isConcurrency); i >= 0 && path.Base(c.Args[0]) == "compile" {
+		c.Args[i] = "-c=" + toolThreads
+	}
+	if a.kind != linking {
+		c.Env = append(c.Env, "GOMAXPROCS="+toolThreads)
 	}
 	a.commands = append(a.commands, c)
 }

@@ -160,7 +160,7 @@ func (p *planner) vet(a *action) string {
 }
 
 func (p *planner) newDraft() *draft {
-	return &draft{task: task{Env: goEnvironment()}, planner: p, step: p.newStep("perform")}
+	return &draft{task: task{Env: goEnvironment()}, planner: p, step: p.newWorker("perform")}
 }
 
 func (d *draft) then(c command) { d.Commands = append(d.Commands, c) }

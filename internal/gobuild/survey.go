@@ -68,7 +68,7 @@ func Survey(o Options) error {
 		part := fmt.Sprint(crc32.ChecksumIEEE([]byte(path.Dir(file))) % outlineSteps)
 		name := "outline " + part
 		if r.Steps[name] == nil {
-			r.Steps[name] = o.newStep("outline")
+			r.Steps[name] = o.newWorker("outline")
 			r.Steps[name].Outputs = map[string]string{"out": outlineFile}
 			outline.Inputs["parts/"+part] = name + "^out"
 		}

@@ -88,6 +88,9 @@ type performance struct {
 func Perform() error {
 	p := performance{log: os.Stdout}
 	err := readJSON(taskInput, &p.task)
+	for name := range frugal { // which no tool or test is to inherit
+		err = cmp.Or(err, os.Unsetenv(name))
+	}
 	for _, dir := range append(p.Dirs, workDir+"exe", outDir) {
 		err = cmp.Or(err, os.MkdirAll(dir, 0o777))
 	}
