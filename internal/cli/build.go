@@ -35,6 +35,7 @@ func newBuildCommand() *cobra.Command {
 		Long: `Seal a recipe, upload its sources, submit it and wait for the result.
 
 All of the recipe's outputs are built, or only NAME. Write a ^ in FILE as ^^.
+For a recipe of 'quarry init', NAME may be any target of the project, or install.
 Once accepted, a build goes on without this command, unless it is --local.
 
 FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster still holds all that it refers to.`,
@@ -44,6 +45,11 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 		Args: exactly("FILE"),
 		RunE: b.console.run(b.run),
 	}
+	b.addBuildFlags(command)
+	return command
+}
+
+func (b *buildCommand) addBuildFlags(command *cobra.Command) {
 	b.addFlags(command)
 	flags := command.Flags()
 	// Frees the caller while the build runs. Off, since exit code 0 then says only that it was accepted. Turn it on in
@@ -73,7 +79,6 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// Turn it on for one build of the trunk during an upgrade. See journal/upgrades.md.
 	flags.BoolVar(&b.options.Canary, "canary", false, "during an upgrade, run on the builders of the new release")
 	addSubmitFlags(command, &b.options)
-	return command
 }
 
 func addFetchFromFlag(command *cobra.Command, prefixes *[]string) {
@@ -100,6 +105,26 @@ func addSubmitFlags(command *cobra.Command, options *client.Options) {
 
 func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	ctx := command.Context()
+	source, err := b.openSource(args[0])
+	if err == nil && b.project != nil && source.Output != nil && !b.project.Has(*source.Output) {
+		source.Text, err = b.forTarget(*source.Output)
+	}
+	if err != nil {
+		return err
+	}
+	return b.connect(ctx, source, func(farm *client.Client, sealed *client.Sealed) error {
+		id, result, err := b.build(ctx, farm, sealed)
+		if result == nil {
+			return err
+		}
+		return b.conclude(ctx, farm, id, result)
+	})
+}
+
+// connect checks the flags, seals a source, and has work build it.
+func (b *buildCommand) connect(
+	ctx context.Context, source client.Source, work func(*client.Client, *client.Sealed) error,
+) error {
 	b.heedLosses(ctx)
 	b.hearsFailures = b.options.KeepGoing
 	switch badLabel := wire.CheckLabels(b.options.Labels); {
@@ -116,10 +141,6 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	case b.detach && b.outputDir != "":
 		return usageErrorf("--detach cannot go with -o; fetch the outputs with 'quarry wait ID -o DIR'")
 	}
-	source, err := client.ParseSource(args[0])
-	if err != nil {
-		return err
-	}
 	if err := b.begin(); err != nil {
 		return err
 	}
@@ -132,7 +153,7 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		}
 		return withLocalCluster(ctx, &b.console, b.fetchFrom, func(farm *client.Client) error {
 			b.clock.lap("start")
-			return b.build(ctx, farm, sealed)
+			return work(farm, sealed)
 		})
 	}
 	return withClient(b.stderr, func(farm *client.Client) error {
@@ -146,7 +167,7 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
-		return b.build(ctx, farm, sealed)
+		return work(farm, sealed)
 	})
 }
 
@@ -178,7 +199,10 @@ func (b *buildCommand) seal(
 	return sealed, nil
 }
 
-func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *client.Sealed) error {
+// build returns no result after an error, or if it detaches.
+func (b *buildCommand) build(
+	ctx context.Context, farm *client.Client, sealed *client.Sealed,
+) (string, *client.Result, error) {
 	b.draw("uploading")
 	b.options.Refused, b.options.Final = b.noteRefusal, b.isFinal()
 	if b.options.Waits = !b.detach; b.again {
@@ -188,11 +212,11 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	id, err := farm.Submit(ctx, sealed, b.options)
 	if unknown, sent := errors.AsType[*client.UnknownFateError](err); sent && b.cancelOnExit && ctx.Err() != nil {
 		if b.cancelUnanswered(ctx, farm, sealed, unknown.Key) {
-			return fmt.Errorf("%w; the build is cancelled", errInterrupted)
+			return "", nil, fmt.Errorf("%w; the build is cancelled", errInterrupted)
 		}
 	}
 	if err != nil {
-		return b.notAccepted(ctx, err)
+		return "", nil, b.notAccepted(ctx, err)
 	}
 	b.clock.lap("accept")
 	if page := farm.PageOf(id); page != "" {
@@ -205,14 +229,14 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		} else {
 			b.printRow(id)
 		}
-		return nil
+		return id, nil, nil
 	}
 	result, err := b.await(ctx, farm, id)
 	if err != nil {
 		if b.json && !b.local {
 			b.printJSON(toBuildJSON(id, nil).withPage(farm))
 		}
-		return err
+		return id, nil, err
 	}
 	if result.Failure != nil && result.Failure.Name == step.CacheUnavailable {
 		b.draw("restoring lost sources")
@@ -227,7 +251,8 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 			b.notef("The sources are in the cache again, so another build may succeed.")
 		}
 	}
-	return b.conclude(ctx, farm, id, result)
+	b.printWarnings(ctx, farm, id, result)
+	return id, result, nil
 }
 
 // cancelUnanswered repeats a submission, which is the only way to be sure of its fate, and cancels that build.

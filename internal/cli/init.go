@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,7 @@ import (
 type initCommand struct {
 	console
 	dir, image, platform string
+	file, preset         string
 	noGit                bool
 	isGo, uploadGo       bool
 }
@@ -36,13 +38,14 @@ type initCommand struct {
 func newInitCommand() *cobra.Command {
 	var c initCommand
 	cmd := &cobra.Command{
-		Use:   "init [-C DIR] [--no-git] [TARGET...] [-- OPTION...]",
+		Use:   "init [-C DIR] [--file NAME] [--preset NAME] [--no-git] [TARGET...] [-- OPTION...]",
 		Short: "Write the recipe for a CMake, Meson or Go project",
 		Long: `Write DIR/build.json, which configures, builds and tests the project in DIR on the cluster.
 
 Its outputs are "tests" and each TARGET, which is a file's path in the build
 directory, or CMake's name for a program or library. With no TARGET, that whole
-directory is the output "build-directory".
+directory is the output "build-directory". Any other target, and "install", can
+be built by its name all the same.
 Each OPTION goes to cmake, or to 'meson setup'. Those find DIR at /build/project,
 so its path is replaced with that. They find no other file of this machine.
 In a git checkout, the project gets git's answers at each build: its commit, its
@@ -55,11 +58,14 @@ records your go, its settings and GOPROXY. A project that also has the files of
 CMake or Meson gets those tools, unless you give --go.`,
 		Example: `  quarry init app -- -DCMAKE_BUILD_TYPE=Release
   quarry build build.json^app -o ../out
-  quarry build build.json^tests --keep-going --reports ../reports`,
+  quarry test
+  quarry init --file debug.json --preset debug`,
 		RunE: c.console.run(c.run),
 	}
 	flags := cmd.Flags()
 	flags.StringVarP(&c.dir, "directory", "C", ".", "the project is in `DIR`")
+	flags.StringVar(&c.file, "file", defaultRecipe, "call the recipe `NAME`, as for a second configuration")
+	flags.StringVar(&c.preset, "preset", "", "configure with CMake's preset `NAME`")
 	flags.StringVar(&c.image, "image", "", "pin the tools to the directory at `REFERENCE`, such as 'quarry put' prints")
 	flags.StringVar(&c.platform, "platform", "", "run steps on the builders of the platform `NAME`")
 	// Uploads no commit, and refuses no question. Off, since many projects then choose another build type or version
@@ -97,7 +103,13 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	}
 	var whole any
 	var err error
-	if c.isGo || gobuild.IsProject(c.dir) && !c.has("CMakeLists.txt") && !c.has("meson.build") {
+	isGo := c.isGo || gobuild.IsProject(c.dir) && !c.has("CMakeLists.txt") && !c.has("meson.build")
+	if filetree.CheckName(c.file) != nil {
+		return usageErrorf("--file takes a name with no directory, since the recipe lies beside the project's files")
+	} else if c.preset != "" && (isGo || !c.has("CMakeLists.txt") || !c.has("CMakePresets.json") && !c.has(userPresets)) {
+		return usageErrorf("--preset needs a CMakeLists.txt, and a CMakePresets.json or a %s", userPresets)
+	}
+	if isGo {
 		whole, err = c.goRecipe(cmd.Context(), targets, options)
 	} else {
 		whole, err = c.recipe(targets, options)
@@ -112,10 +124,11 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	if err := encoder.Encode(whole); err != nil {
 		return err
 	}
-	name := filepath.Join(c.dir, "build.json")
+	name := filepath.Join(c.dir, c.file)
 	err = filetree.CreateFile(name, 0o666, filetree.Bytes(text.Bytes()))
 	if errors.Is(err, fs.ErrExist) {
-		return usageErrorf("%s exists already; edit it, or remove it first", name)
+		return usageErrorf("%s exists already; remove it first, or give a second configuration its own name with --file",
+			name)
 	} else if err != nil {
 		return err
 	}
@@ -130,6 +143,9 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	}
 	return nil
 }
+
+// userPresets is a file that git ignores as a rule.
+const userPresets = "CMakeUserPresets.json"
 
 func (c *initCommand) has(name string) bool {
 	_, err := os.Stat(filepath.Join(c.dir, name))
@@ -146,6 +162,9 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 		configure, translation = "./quarry meson -- setup build project", translation+" meson-test-prereq"
 	} else { // "quarry meson" does this itself
 		configure = "./quarry " + offline.WatchVerb + "; " + configure
+	}
+	if c.preset != "" { // the generator and the directories above overrule its own
+		options = append([]string{"--preset=" + c.preset}, options...)
 	}
 	if len(options) > 0 {
 		configure += " " + command.Join(options...)
@@ -180,6 +199,8 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 	if err != nil {
 		return nil, err
 	}
+	// As part of the recipe, it would have to run before any other target is done.
+	targets = slices.DeleteFunc(targets, func(target string) bool { return target == "install" })
 	resolved, _ := filepath.EvalSymlinks(dir) // script reports a directory that is not there
 	script, err := c.script(targets, movedOptions(options, dir, cmp.Or(resolved, dir)))
 	if err != nil {
@@ -219,11 +240,23 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 	if hasMakefile {
 		inputs[offline.SpareInput] = "./"
 	}
-	if order != "" {
-		configure["env"] = fields{offline.RecordVariable: order}
+	env := fields{generator.DateVariable: generator.FixedDate}
+	if configure["env"] = env; order != "" {
+		env[offline.RecordVariable] = order
+	}
+	if c.preset != "" && c.has(userPresets) && !c.sharesPreset() {
+		inputs[answers.Project+"/"+userPresets] = "./" + userPresets
 	}
 	if c.image != "" {
 		whole["image"] = c.image
 	}
 	return whole, nil
+}
+
+// sharesPreset reports whether the user's own file of presets does not define the chosen one. Other checkouts may
+// lack it.
+func (c *initCommand) sharesPreset() bool {
+	text, _ := os.ReadFile(filepath.Join(c.dir, userPresets)) // CMake will say what is wrong with it
+	name, _ := json.Marshal(c.preset)
+	return c.has("CMakePresets.json") && !bytes.Contains(text, name)
 }

@@ -14,6 +14,9 @@ func linuxCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newNinjaCommand(),
 		newInitCommand(),
+		newRunCommand(),
+		newTestCommand(),
+		newCompdbCommand(),
 		newMesonCommand(),
 		newGoStepCommand(),
 		newReplayCommand(),

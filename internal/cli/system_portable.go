@@ -16,7 +16,8 @@ func needsLinux(what string) error {
 }
 
 func linuxCommands() (commands []*cobra.Command) {
-	for _, name := range []string{"cluster", "demo", "init", "meson", "ninja", "node", "replay", "up"} {
+	for _, name := range []string{"cluster", "compdb", "demo", "init", "meson", "ninja", "node", "replay", "run",
+		"test", "up"} {
 		commands = append(commands, &cobra.Command{
 			Use: name, Short: "Only on Linux", Hidden: true, DisableFlagParsing: true,
 			RunE: func(command *cobra.Command, _ []string) error { return needsLinux(command.CommandPath()) },

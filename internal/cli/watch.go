@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/project"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -40,6 +41,7 @@ type watcher struct {
 	// hearsFailures is set if the build may keep going, so that its failures come before its end.
 	hearsFailures bool
 	clock         stopwatch
+	project       *project.Project // nil unless the recipe is one of "quarry init"
 }
 
 func (w *watcher) addFlags(command *cobra.Command) {
@@ -127,7 +129,9 @@ func checkDestination(flag, dir string) error {
 
 // await waits for the build. If it must stop early, its error says what became of the build.
 func (w *watcher) await(ctx context.Context, farm *client.Client, id string) (*client.Result, error) {
+	stopNotes := w.noteProgress(ctx, farm, id, progressInterval)
 	result, err := farm.Follow(ctx, id, w.listener(ctx, farm, id))
+	stopNotes()
 	w.clock.lap("wait")
 	switch code := exitCode(err); {
 	case err == nil:
@@ -158,9 +162,7 @@ func (w *watcher) cancel(ctx context.Context, farm *client.Client, id string) bo
 	return err == nil
 }
 
-func (w *watcher) drawProgress(p client.Progress) {
-	w.draw(fmt.Sprintf("%d of %d done (%d cached), %d running, %d waiting", p.Done(), p.Total, p.Cached, p.Running, p.Waiting()))
-}
+func (w *watcher) drawProgress(p client.Progress) { w.draw(describeProgress(p)) }
 
 func (w *watcher) noteRefusal(refusal *client.RefusedError) {
 	w.notef("%v; trying again in %v", refusal, refusal.RetryAfter)
@@ -219,9 +221,9 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 		return err
 	}
 	if result.Failure != nil {
-		text := describeFailure(id, result.Failure)
+		text := w.describe(id, result.Failure)
 		for _, later := range result.LaterFailures {
-			text += "\n\n" + describeFailure(id, later)
+			text += "\n\n" + w.describe(id, later)
 		}
 		if sealed := w.disk.Sealed; sealed != nil && sealed.LacksGit && mayLackASource(result) &&
 			!strings.Contains(text, recipe.GitRemedy) {

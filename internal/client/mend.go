@@ -48,7 +48,7 @@ func (c *Client) newSearch(backdate func() (content.Period, error)) *search {
 func (c *Client) SealFinal(ctx context.Context, source Source, options Options) (*Sealed, error) {
 	s := c.newSearch(sync.OnceValues(func() (content.Period, error) { return c.backdate(ctx, options) }))
 	sealed := &Sealed{source: source, origin: findSource(ctx, source.File), search: s}
-	snapshot, err := checkout.SealWatched(ctx, source.File, func(progress *checkout.Progress) {
+	snapshot, err := checkout.SealWatched(ctx, source.File, source.Text, func(progress *checkout.Progress) {
 		s.following.Go(func() { s.follow(ctx, progress) })
 	})
 	if err = sealed.resealAfter(ctx, sealed.take(ctx, snapshot, err)); err == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -51,6 +52,38 @@ func (c *Client) listReports(ctx context.Context, steps []Step) (Reports, error)
 		}
 		return err
 	})
+}
+
+// ReadReports returns the bytes of those reports of some steps that are files, by step and name.
+func (c *Client) ReadReports(ctx context.Context, steps []Step) (map[step.ID]map[string][]byte, error) {
+	reports, err := c.listReports(ctx, steps)
+	if err != nil {
+		return nil, c.confirmed(ctx, err)
+	}
+	var refs []content.Ref
+	blobs := map[content.Ref][]byte{}
+	for _, entries := range reports {
+		for _, entry := range entries {
+			if _, asked := blobs[entry.Ref]; !asked && entry.Kind == content.KindFile {
+				refs, blobs[entry.Ref] = append(refs, entry.Ref), nil
+			}
+		}
+	}
+	var mu sync.Mutex
+	err = c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		blobs[ref] = data
+		return nil
+	})
+	files := map[step.ID]map[string][]byte{}
+	for _, s := range steps {
+		files[s.ID] = map[string][]byte{}
+		for _, entry := range reports[s.Reports] {
+			files[s.ID][entry.Name] = blobs[entry.Ref]
+		}
+	}
+	return files, c.confirmed(ctx, err)
 }
 
 // SaveReports writes each report of a build to dir/STEP/NAME, and removes the earlier ones of its steps.

@@ -23,9 +23,12 @@ const maxReseals = 2
 type Source struct {
 	File   string
 	Output *string // nil for all
+	// Text, if it is set, stands in for the bytes of the file.
+	Text []byte
 }
 
 // ParseSource reads FILE or FILE^NAME. In FILE, ^^ is a literal ^, read from the left.
+// If only the name is wrong, it returns the parts with the error.
 func ParseSource(text string) (Source, error) {
 	var source Source
 	for rest := text; ; rest = rest[1:] {
@@ -45,7 +48,7 @@ func ParseSource(text string) (Source, error) {
 		return Source{}, inputErrorf("%q names no recipe file", text)
 	}
 	if source.Output != nil && strings.ContainsAny(*source.Output, "^/") {
-		return Source{}, inputErrorf("%q is not FILE or FILE^NAME: a name has no ^ or /, and a ^ in a path is written ^^", text)
+		return source, inputErrorf("%q is not FILE or FILE^NAME: a name has no ^ or /, and a ^ in a path is written ^^", text)
 	}
 	return source, nil
 }
@@ -125,14 +128,14 @@ func isChanged(err error) bool {
 }
 
 func (s *Sealed) seal(ctx context.Context) error {
-	snapshot, err := checkout.Seal(ctx, s.source.File)
+	snapshot, err := checkout.SealWatched(ctx, s.source.File, s.source.Text, func(*checkout.Progress) {})
 	return s.take(ctx, snapshot, err)
 }
 
 // resealAsEarlier has s stand for the same files as a release before 0.8 sealed them, which is how the build of a
 // repeated key may have them. It reports whether that is another recipe.
 func (s *Sealed) resealAsEarlier(ctx context.Context) bool {
-	if s.paths == nil {
+	if s.paths == nil || s.source.Text != nil {
 		return false
 	}
 	snapshot, err := checkout.SealAsEarlier(ctx, s.source.File)

@@ -10,3 +10,7 @@ target_include_directories(lookup PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(primes main.c)
 target_link_libraries(primes lookup)
+install(TARGETS primes)
+
+enable_testing()
+add_test(NAME primes COMMAND primes)

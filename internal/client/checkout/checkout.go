@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -33,14 +34,18 @@ type Snapshot struct {
 
 // Seal reads the disk as it is at some time after this process began, and after any earlier call.
 func Seal(ctx context.Context, file string) (*Snapshot, error) {
-	return SealWatched(ctx, file, func(*Progress) {})
+	return SealWatched(ctx, file, nil, func(*Progress) {})
 }
 
 // SealWatched is Seal that first hands its progress to watch, which must not wait for it.
-func SealWatched(ctx context.Context, file string, watch func(*Progress)) (*Snapshot, error) {
+// Unless text is nil, it stands in for the bytes of the file.
+func SealWatched(ctx context.Context, file string, text []byte, watch func(*Progress)) (*Snapshot, error) {
 	r := takeHeadStart(file)
-	if r == nil {
-		r = newReading(file)
+	if r != nil && text != nil {
+		r.stop()
+	}
+	if r == nil || text != nil {
+		r = newReading(file, text)
 	}
 	watch(r.progress)
 	defer context.AfterFunc(ctx, r.stop)()
@@ -52,7 +57,7 @@ func (s *Snapshot) Remember() { _ = s.stats.Save() }
 
 // SealAsEarlier gives what releases before 0.8 made of the same files.
 func SealAsEarlier(ctx context.Context, file string) (*Snapshot, error) {
-	return read(ctx, file, nil, func(s *seal.Sealer) { s.Omitted = seal.OmittedEarlier })
+	return read(ctx, file, nil, nil, func(s *seal.Sealer) { s.Omitted = seal.OmittedEarlier })
 }
 
 // A reading is one sealing of a file. It begins at the first call of result.
@@ -63,19 +68,19 @@ type reading struct {
 	stop     func()
 }
 
-func newReading(file string) *reading {
+func newReading(file string, text []byte) *reading {
 	ctx, stop := context.WithCancel(context.Background())
 	r := &reading{file: file, progress: newProgress(), stop: stop}
 	r.result = sync.OnceValues(func() (*Snapshot, error) {
 		defer r.progress.end()
-		return read(ctx, file, r.progress.add)
+		return read(ctx, file, text, r.progress.add)
 	})
 	return r
 }
 
 // read writes nothing, but for a note of what git took long to find.
 func read(
-	ctx context.Context, file string, hashed func([]*content.Directory), settings ...func(*seal.Sealer),
+	ctx context.Context, file string, text []byte, hashed func([]*content.Directory), settings ...func(*seal.Sealer),
 ) (*Snapshot, error) {
 	bundle, options := new(content.Bundle), filetree.Options{HeedGit: true, Hashed: hashed}
 	cache, noCache := os.UserCacheDir()
@@ -83,7 +88,7 @@ func read(
 		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
 	}
 	scanner := filetree.NewScanner(bundle, options)
-	files := &notingFiles{Files: scanner}
+	files := &notingFiles{Files: scanner, text: text}
 	answering := &answeringFiles{Files: files, scanner: scanner, bundle: bundle}
 	snapshot, err := SealFrom(ctx, answering, bundle, file, settings...)
 	if err == nil {
@@ -114,6 +119,15 @@ func SealFrom(
 type notingFiles struct {
 	seal.Files
 	paths []string
+	text  []byte // if set, of the first file that is read, which is the submitted recipe
+}
+
+func (f *notingFiles) Read(ctx context.Context, name string) ([]byte, error) {
+	if text := f.text; text != nil {
+		f.text = nil
+		return slices.Clone(text), nil
+	}
+	return f.Files.Read(ctx, name)
 }
 
 func (f *notingFiles) Locate(ctx context.Context, path string) (string, error) {

@@ -22,7 +22,7 @@ func begin(args []string) {
 		return
 	}
 	guess, _, _ := strings.Cut(args[2], "^")
-	r := newReading(guess)
+	r := newReading(guess, nil)
 	go func() { _, _ = r.result() }()
 	headStart.Store(r)
 }

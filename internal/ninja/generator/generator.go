@@ -21,6 +21,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -28,6 +29,13 @@ import (
 const notUTF8 = "is not UTF-8, as all text in a recipe must be"
 
 const noBytecode = "PYTHONDONTWRITEBYTECODE"
+
+// With these, "quarry init" stops the clock while a project is configured, at the time of all sources. Edges and tests
+// keep the real one, as under ninja, unless the user chooses another date.
+const (
+	DateVariable = "SOURCE_DATE_EPOCH"
+	FixedDate    = "946684800"
+)
 
 // A Project is a freshly configured build directory, and what to make of it.
 type Project struct {
@@ -45,6 +53,7 @@ type Project struct {
 // A Translation is a build on its way to a recipe.
 type Translation struct {
 	Project
+	goal       goal.Goal
 	targets    []*manifest.Node
 	units      []*unit // each after those that the manifest has it need
 	unitOf     map[*manifest.Edge]*unit
@@ -62,8 +71,9 @@ type Translation struct {
 	runs  map[*translate.Step]offline.Run
 	waits map[string]int // see waitFor
 
-	callsMeson bool // some edge needs its private records
-	rehearsal  offline.Rehearsal
+	callsMeson   bool // some edge needs its private records
+	asksPrograms bool // see goal.Graph
+	rehearsal    offline.Rehearsal
 }
 
 // Translate changes nothing. Each of its errors is a fault of the project or of the request.
@@ -84,11 +94,14 @@ func Translate(p Project) (x *Translation, err error) {
 	if err := x.readSurroundings(); err != nil {
 		return nil, err
 	}
-	if x.targets, err = p.Graph.Targets(p.Targets); err != nil {
+	if err := x.chooseTargets(); err != nil {
 		return nil, err
 	}
 	x.tools = newTools(x)
-	if err := x.findUnits(); err != nil {
+	if err = x.findUnits(); err == nil && x.goal.Kind == goal.Headers {
+		err = x.narrowToHeaders()
+	}
+	if err != nil {
 		return nil, err
 	}
 	x.orderCompiles()
@@ -112,6 +125,9 @@ func (x *Translation) readSurroundings() (err error) {
 		}
 	}
 	delete(x.env, offline.RecordVariable) // it is among the parts
+	if delete(x.env, goal.Variable); x.env[DateVariable] == FixedDate {
+		delete(x.env, DateVariable)
+	}
 	x.umask = syscall.Umask(0)
 	syscall.Umask(x.umask)
 	x.limits, err = offline.GeneratorsLimits()
@@ -330,7 +346,7 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 		return nil
 	case edge.Dyndep != nil:
 		return errors.New("it has a dyndep file; with those whose files it may use, " + offline.RunTogether)
-	case edge.Console():
+	case edge.Console() && !x.isGoal(edge):
 		return errors.New("it is in the console pool; leave it out of the targets, or name it with --together")
 	case tarUpdates.MatchString(text):
 		return errors.New("it updates an archive by the times of files; with those that write them, " + offline.RunTogether)

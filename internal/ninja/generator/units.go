@@ -75,7 +75,7 @@ func (x *Translation) addGroup(edges []*manifest.Edge, patterns string) error {
 				return !matches(manifest.Canonical(pattern), output.Path)
 			})...)
 		}
-		if found = slices.DeleteFunc(manifest.Files(found), isIdle); len(found) == 0 {
+		if found = slices.DeleteFunc(manifest.Files(found), isIdle); len(found) == 0 && x.goal.Kind == "" {
 			return fmt.Errorf("%q names no edge that the targets need", pattern)
 		}
 		for _, output := range found {
@@ -155,20 +155,35 @@ var compiledEndings = []string{".c", ".cc", ".cpp", ".cxx", ".o", ".a", ".so"}
 // orderCompiles has compiles wait for every generated file that they could include. Ninja might choose that order too,
 // and many manifests that forget a header count on it.
 func (x *Translation) orderCompiles() {
-	makesHeader := func(edge *manifest.Edge) bool {
-		return x.hasWork(edge) && slices.ContainsFunc(edge.AllOutputs(), func(output *manifest.Node) bool {
-			return !slices.Contains(compiledEndings, path.Ext(output.Path))
-		})
-	}
 	for _, maker := range x.units {
-		if maker.job != nil && !maker.job.Copies || !slices.ContainsFunc(maker.edges, makesHeader) {
+		if !x.makesHeaders(maker) {
 			continue
 		}
 		earlier := maker.ancestors()
+		if len(x.goal.Broken) > 0 && x.followsBroken(earlier) {
+			continue
+		}
 		for _, u := range x.units {
 			if u.compiles && !earlier[u] {
 				u.waits = append(u.waits, maker)
 			}
 		}
 	}
+}
+
+func (x *Translation) makesHeaders(u *unit) bool {
+	return (u.job == nil || u.job.Copies) && slices.ContainsFunc(u.edges, func(edge *manifest.Edge) bool {
+		return x.hasWork(edge) && !listsTests(edge) &&
+			slices.ContainsFunc(edge.AllOutputs(), func(output *manifest.Node) bool {
+				return !slices.Contains(compiledEndings, path.Ext(output.Path))
+			})
+	})
+}
+
+// listsTests reports whether an edge links a program, and then has it write its tests for CTest. If compiles waited for
+// those, a project's test programs would be built one after another.
+func listsTests(edge *manifest.Edge) bool {
+	outputs := edge.AllOutputs()
+	return strings.Contains(edge.Rule, "_EXECUTABLE_LINKER") && len(outputs) > 1 &&
+		!slices.ContainsFunc(outputs[1:], func(output *manifest.Node) bool { return path.Ext(output.Path) != ".cmake" })
 }

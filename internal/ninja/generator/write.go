@@ -41,15 +41,17 @@ func (x *Translation) Write(file string) error {
 		relative, _ := filepath.Rel(filepath.Dir(file), absolute) // both are absolute
 		base[name] = "./" + strings.ReplaceAll(relative, "^", "^^")
 	}
-	recipe, err := x.translator.Standalone(translate.Build{
+	build := translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
 		Own: x.plan.Own, Parts: file + partsEnding, Env: x.testsEnv(), Test: x.surroundings(), Rehearsal: x.rehearsal,
 		Answers: standin.Paths(), HasSpare: x.exists(step.DefaultDir + "/" + offline.SpareInput),
-	})
+	}
+	writeAnswer := x.describeGoal(&build, file+partsEnding)
+	recipe, err := x.translator.Standalone(build)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(file, append(recipe, '\n'), 0o666)
+	return errors.Join(writeAnswer(), os.WriteFile(file, append(recipe, '\n'), 0o666))
 }
 
 // writeParts returns the absolute path of each input that all steps have.

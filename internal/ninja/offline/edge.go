@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +27,7 @@ const (
 	linksVerb   = "--as-link-check"
 	listVerb    = "--as-test-listing"
 	testVerb    = "--as-test"
+	aloneVerb   = "--as-test-alone"
 	inOrderVerb = "--as-tests-in-order"
 	headersVerb = "--as-header-listing"
 )
@@ -42,6 +44,8 @@ func Main() {
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
 		err = runListed(args[1])
+	case len(args) == 3 && args[0] == aloneVerb:
+		err = runAlone(args[1])
 	case len(args) == 2 && args[0] == headersVerb:
 		err = listHeaders(args[1])
 	case len(args) == 1 && args[0] == inOrderVerb:
@@ -55,7 +59,9 @@ func Main() {
 	case len(args) == 1 && args[0] == WatchVerb:
 		err = Watch()
 	case len(args) == 1 && args[0] == checkVerb:
-		_, err = check()
+		_, err = check(nil)
+	case len(args) == 2 && args[0] == checkVerb:
+		err = given(args[1], func(edges *big.Int) error { _, err := check(edges); return err })
 	case len(args) > 0 && args[0] == removeVerb:
 		err = carryOutRemovals(args[1:])
 	default:

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -107,20 +106,24 @@ func printsTimes(changes []Change, moment time.Time, command []string) bool {
 	return !areGiven(slices.Collect(maps.Keys(printed)), command, changed)
 }
 
-// areGiven reports whether each word is in a command, a variable, or a text that has not changed.
+// areGiven reports whether each word is in a command, a variable, or an unchanged text that the step has opened.
+// To read any other would make the step depend on it.
 func areGiven(words, command []string, changed map[Path]bool) bool {
 	strike := func(text []byte) {
 		words = slices.DeleteFunc(words, func(word string) bool { return bytes.Contains(text, []byte(word)) })
 	}
 	strike([]byte(strings.Join(slices.Concat(command, os.Environ()), "\n")))
-	_ = filepath.WalkDir(step.DefaultDir, func(name string, entry fs.DirEntry, err error) error { // it returns no error
-		if len(words) == 0 {
-			return fs.SkipAll
-		} else if err == nil && entry.Type().IsRegular() && !changed[Path(name)] {
-			_ = scanText(name, strike) // what cannot be read gives nothing
+	if len(words) == 0 {
+		return true
+	}
+	var l looks
+	l.update()
+	tree, _ := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false }) // what cannot be read gives nothing
+	for path, seen := range tree {
+		if len(words) > 0 && seen.kind.IsRegular() && !changed[path] && (l.unknown || l.opened[path]) {
+			_ = scanText(string(path), strike)
 		}
-		return nil
-	})
+	}
 	return len(words) == 0
 }
 

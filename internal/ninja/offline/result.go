@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,7 +27,7 @@ func RemoveArguments(own []string) []string {
 func ResultArguments() []string { return []string{PartsMount + "/" + ProgramFile, resultVerb} }
 
 func makeResult() error {
-	plan, err := check()
+	plan, err := check(nil)
 	if err != nil {
 		return err
 	}
@@ -34,12 +35,13 @@ func makeResult() error {
 }
 
 // check needs the layer of each edge that is not plain. Without that of a plain one, it goes by its outputs.
-func check() (*Plan, error) {
+// Unless given is nil, only those edges count.
+func check(given *big.Int) (*Plan, error) {
 	plan := new(Plan)
 	if err := readJSON(filepath.Join(PartsMount, PlanFile), plan); err != nil {
 		return nil, err
 	}
-	if plan.System != DescribeSystem() {
+	if plan.narrow(given); plan.System != DescribeSystem() {
 		return nil, errors.New("the edges ran on another system than the generator; " +
 			`give "quarry ninja" the generator's platform with --platform`)
 	}

@@ -45,6 +45,8 @@ const TestsOutput = "tests"
 type Listing struct {
 	Run  Run            // of each test
 	Step map[string]any // the fields that the steps of all tests share
+	// Alone, if set, has it only prepare a tree for the steps that a client adds.
+	Alone *Alone `json:",omitempty"`
 }
 
 // Arguments returns its command.
@@ -102,6 +104,8 @@ func (l Listing) write() error {
 	}
 	if _, err := restoreTree(); err != nil {
 		return err
+	} else if err := l.Alone.begin(&plan); err != nil {
+		return err
 	}
 	past, err := plan.wholeHistory()
 	if err != nil {
@@ -129,10 +133,17 @@ func (l Listing) write() error {
 	passed, built := map[string]string{}, tree+"^out"
 	twice := map[string]string{".": "../", PartsMount + "/" + OriginalsDir: "../" + BuildMount}
 	steps := map[string]any{tree: map[string]any{"inputs": twice}, all: map[string]any{"inputs": passed}}
+	if l.Alone != nil {
+		tests = l.Alone.choose(tests)
+	}
 	if slices.ContainsFunc(tests, func(test suite.Test) bool { return signsOf(test).Builds }) {
 		if built, err = l.addHeaders(steps, built, &plan); err != nil {
 			return err
 		}
+	}
+	if l.Alone != nil {
+		return errors.Join(l.Alone.write(tests, testRun{Run: l.Run, Links: links, Traps: borrowed}),
+			writeRecipe(steps, PreparedOutput, built))
 	}
 	var added []testStep
 	whole := testRun{Run: l.Run, Test: suite.Whole(tests), Links: links, Traps: borrowed}
@@ -142,11 +153,9 @@ func (l Listing) write() error {
 				return err
 			}
 		}
-		run := testRun{Run: l.Run, Test: test, Links: links, Traps: borrowed, Timed: signsOf(test).Compares}
-		if !test.IsOwnTarget {
-			run.Test.Command, run.Test.Dir, whole.Timed = nil, "", whole.Timed || run.Timed
-		}
-		name, fields := "test "+stepNames.Replace(test.Name), maps.Clone(l.Step)
+		run := whole.of(test)
+		whole.Timed = whole.Timed || run.Timed && !test.IsOwnTarget
+		name, fields := TestStepName(test.Name), maps.Clone(l.Step)
 		text, _ := json.Marshal(run) // it has no field that can fail
 		if err := writePart(runsDir, string(text), text); err != nil {
 			return err
@@ -155,7 +164,7 @@ func (l Listing) write() error {
 		fields["run"] = []string{PartsDir + "/" + ProgramFile, testVerb, Key(string(text))}
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
 		fields["reproducible"] = false // all that it writes is its output, and logs hold the clock
-		steps[name], passed[entryName(test.Name)] = fields, partOf(name, passedDir)
+		steps[name], passed[EntryName(test.Name)] = fields, partOf(name, passedDir)
 		added = append(added, testStep{name, fields})
 	}
 	if len(added) > 1 {
@@ -164,15 +173,32 @@ func (l Listing) write() error {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(PartsDir, TestsRecipeFile),
-		map[string]any{"steps": steps, "outputs": map[string]string{TestsOutput: all + "^out"}})
+	return writeRecipe(steps, TestsOutput, all+"^out")
 }
+
+func writeRecipe(steps map[string]any, output, reference string) error {
+	return writeJSON(filepath.Join(PartsDir, TestsRecipeFile),
+		map[string]any{"steps": steps, "outputs": map[string]string{output: reference}})
+}
+
+// of returns the run of one test in the same surroundings.
+func (t testRun) of(test suite.Test) testRun {
+	t.Timed, test.Names = signsOf(test).Compares, nil
+	if !test.IsOwnTarget {
+		test.Command, test.Dir = nil, ""
+	}
+	t.Test = test
+	return t
+}
+
+// TestStepName returns the name of a test's step.
+func TestStepName(test string) string { return "test " + stepNames.Replace(test) }
 
 // stepNames makes a text fit for the name of a step.
 var stepNames = strings.NewReplacer("%", "%25", "^", "%5E")
 
-// entryName returns a file name that stands for a test.
-func entryName(test string) string {
+// EntryName returns a file name that stands for a test.
+func EntryName(test string) string {
 	if name := url.PathEscape(test); len(name) < 200 && strings.Trim(name, ".") != "" {
 		return name
 	}

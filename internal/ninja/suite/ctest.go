@@ -173,24 +173,31 @@ func ofCTest(whole []string) ([]Test, error) {
 		return nil, fmt.Errorf("%q finds no tests", strings.Join(whole, " "))
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
+	paths, fixtures, servers := map[string][]string{}, map[string][]string{}, map[string][]string{}
 	hasHook := hasLastHook()
 	for place, listed := range listing.Tests {
 		test, own, disabled := Test{Name: listed.Name, Command: listed.Command, Tidies: hasHook}, needs[listed.Name], false
+		words := slices.Clone(listed.Command)
 		for _, property := range listed.Properties {
 			switch property.Name {
 			case "DISABLED":
 				disabled = property.Value == true
-			case "FIXTURES_CLEANUP":
-				test.Tidies = true
+			case "FIXTURES_SETUP", "FIXTURES_CLEANUP":
+				test.Tidies = test.Tidies || property.Name == "FIXTURES_CLEANUP"
+				for _, fixture := range textsOf(property.Value) {
+					servers[fixture] = append(servers[fixture], test.Name)
+				}
+			case "FIXTURES_REQUIRED":
+				fixtures[test.Name] = textsOf(property.Value)
+			case "REQUIRED_FILES", "ENVIRONMENT":
+				words = append(words, textsOf(property.Value)...)
 			case "WORKING_DIRECTORY":
 				test.Dir = fmt.Sprint(property.Value)
 			case "DEPENDS":
-				names, _ := property.Value.([]any)
-				for _, name := range names {
-					own = append(own, fmt.Sprint(name))
-				}
+				own = append(own, textsOf(property.Value)...)
 			}
 		}
+		paths[test.Name] = append(paths[test.Name], pathsIn(test.Dir, words...)...)
 		if test.place, needs[test.Name] = place, own; !disabled {
 			enabled[test.Name] = test
 		}
@@ -199,9 +206,26 @@ func ofCTest(whole []string) ([]Test, error) {
 	for _, name := range slices.Sorted(maps.Keys(enabled)) {
 		test := enabled[name]
 		test.CTest, test.whole = [][]string{slices.Concat(call, all.selecting(name, needs))}, whole
+		seen := map[string]bool{}
+		for open := []string{name}; len(open) > 0; open = open[1:] {
+			if next := open[0]; !seen[next] {
+				seen[next], test.Names, open = true, append(test.Names, paths[next]...), append(open, needs[next]...)
+				for _, fixture := range fixtures[next] {
+					open = append(open, servers[fixture]...)
+				}
+			}
+		}
 		tests = append(tests, test)
 	}
 	return tests, nil
+}
+
+func textsOf(list any) (texts []string) {
+	values, _ := list.([]any)
+	for _, value := range values {
+		texts = append(texts, fmt.Sprint(value))
+	}
+	return texts
 }
 
 // selecting returns the arguments for a test and for all that must run before it. CTest adds fixtures itself.

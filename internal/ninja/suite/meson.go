@@ -34,9 +34,9 @@ func OfMeson(dir string) (tests []Test, _ error) {
 	var split struct {
 		MesonTest
 		Tests []struct {
-			Name, Dir string
-			Command   []string
-			Record    []byte
+			Name, Dir        string
+			Command, Depends []string
+			Record           []byte
 		}
 	}
 	text, err := os.ReadFile(filepath.Join(dir, MesonListing))
@@ -47,14 +47,21 @@ func OfMeson(dir string) (tests []Test, _ error) {
 	if err != nil {
 		return nil, fmt.Errorf("list Meson's tests: %w", err)
 	}
-	taken := map[string]bool{}
+	taken, files := map[string]bool{}, map[string][]string{}
+	for _, target := range mesonTargets(dir) {
+		files[target.ID] = target.Filename
+	}
 	for _, test := range split.Tests {
-		name := test.Name
+		name, names := test.Name, pathsIn(test.Dir, test.Command...)
+		for _, id := range test.Depends {
+			names = append(names, files[id]...)
+		}
 		for n := 2; taken[name]; n++ {
 			name = fmt.Sprintf("%s (%d)", test.Name, n)
 		}
 		taken[name], tests = true, append(tests, Test{
-			Name: name, Command: test.Command, Dir: test.Dir, Meson: &MesonTest{split.Program, test.Record, split.Setup},
+			Names: names,
+			Name:  name, Command: test.Command, Dir: test.Dir, Meson: &MesonTest{split.Program, test.Record, split.Setup},
 		})
 	}
 	return tests, nil

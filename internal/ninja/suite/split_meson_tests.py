@@ -88,10 +88,10 @@ def not_excluded(tests):
 
 def describe(test):
     fields = test.state
-    fields['depends'] = []  # they are built, and come in any order
+    depends, fields['depends'] = sorted(fields['depends']), []  # they are built, and come in any order
     fields['workdir'] = fields['workdir'] or directory
     return dict(Name=fields['name'], Command=fields['fname'] + fields['cmd_args'], Dir=fields['workdir'],
-                Record=base64.b64encode(dumps([test])).decode())
+                Depends=depends, Record=base64.b64encode(dumps([test])).decode())
 
 
 directory = sys.argv[1]

@@ -22,6 +22,9 @@ type Test struct {
 	// Tidies says that it, or a hook after it, may remove files that other tests would find in a run of all.
 	Tidies bool `json:"-"`
 
+	// Names has the paths that it and the tests which run with it may name, as their programs or dependencies.
+	Names []string `json:",omitempty"`
+
 	place int      // in CTest's order
 	whole []string // the call of ctest for all tests of its configuration
 

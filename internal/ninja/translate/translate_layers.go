@@ -86,9 +86,14 @@ func (l *layering) newView(needs []int) *view {
 // meanGroup is about how many layers one step merges.
 const meanGroup = 32
 
-// stack returns a few layers that stand for many. Their merges are then remembered whatever the base is, and
-// form a tree, so that one new layer costs a few small merges. Groups end at places that depend on the names alone.
 func (l *layering) stack(layers []string) []string {
+	return Stack(layers, func(name string, group []string) { l.recipe[name] = &stepJSON{Layers: group} })
+}
+
+// Stack returns a few layers that stand for many. Their merges are then remembered whatever the base is, and
+// form a tree, so that one new layer costs a few small merges. Groups end at places that depend on the names alone.
+// add is given each step that merges a group.
+func Stack(layers []string, add func(name string, group []string)) []string {
 	for len(layers) > maxInlineLayers {
 		var groups []string
 		for start, end := 0, 1; end <= len(layers); end++ {
@@ -96,7 +101,8 @@ func (l *layering) stack(layers []string) []string {
 				continue
 			}
 			name := layersPrefix + offline.Key(strings.Join(layers[start:end], "\x00"))
-			l.recipe[name], groups, start = &stepJSON{Layers: layers[start:end:end]}, append(groups, output(name)), end
+			add(name, layers[start:end:end])
+			groups, start = append(groups, output(name)), end
 		}
 		layers = groups
 	}

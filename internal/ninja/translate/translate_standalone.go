@@ -32,6 +32,8 @@ type Build struct {
 	Answers  []string
 	HasSpare bool // the generator has offline.SpareInput
 
+	Goal *Goal // nil without one
+
 	Rehearsal offline.Rehearsal
 	// What that and each test get:
 	Env  map[string]string
@@ -92,6 +94,9 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 			r.Outputs[name] = treeStep + "^" + strings.ReplaceAll(inTree, "^", "^^")
 		}
 	}
+	if b.Goal != nil {
+		t.addGoal(r, b)
+	}
 	return json.Marshal(r)
 }
 
@@ -120,7 +125,7 @@ func (t *Translator) addEncores(r recipeJSON, b Build) (all []string) {
 		if !b.Runs[s].HasEncore {
 			return ""
 		}
-		return output(encorePrefix+s.Name()) + parts + offline.EncoreLayer
+		return encoreLayer(s)
 	})
 	for i, s := range b.Steps {
 		before, run, first := encores.before(i), b.Runs[s], r.Steps[s.Name()]
@@ -139,6 +144,10 @@ func (t *Translator) addEncores(r recipeJSON, b Build) (all []string) {
 		}
 	}
 	return encores.stack(all)
+}
+
+func encoreLayer(s *Step) string {
+	return output(encorePrefix+s.Name()) + "/" + offline.PartsMount + "/" + offline.EncoreLayer
 }
 
 // addLinkCheck puts the list of links out of the project into the base.
@@ -178,12 +187,16 @@ func (t *Translator) addTests(r recipeJSON, b Build, layers []string) {
 		Workspace:    &workspaceJSON{Mounts: t.mounts, Dir: t.Workspace.Dir},
 		Recipes:      map[string]string{"recipe": offline.PartsMount + "/" + offline.TestsRecipeFile},
 	}
-	lister.Run = offline.Listing{Run: b.Test, Step: map[string]any{
-		"env": b.Env, "platform": cmp.Or(t.platform, step.DefaultPlatform), "timeout": stepTimeout,
-		"workspace": lister.Workspace,
-	}}.Arguments()
+	lister.Run = t.listing(b).Arguments()
 	r.Steps[testsStep], r.Outputs[AllTests] = lister, testsStep+"^recipe^"+offline.TestsOutput
 	r.Outputs[offline.TestsOutput] = r.Outputs[AllTests]
+}
+
+func (t *Translator) listing(b Build) offline.Listing {
+	return offline.Listing{Run: b.Test, Step: map[string]any{
+		"env": b.Env, "platform": cmp.Or(t.platform, step.DefaultPlatform), "timeout": stepTimeout,
+		"workspace": workspaceJSON{Mounts: t.mounts, Dir: t.Workspace.Dir},
+	}}
 }
 
 // Script returns a script for the shell that runs a step's command as ninja would.

@@ -1,0 +1,206 @@
+//go:build linux && !portable
+
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"regexp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/gobuild"
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/project/goal"
+	"github.com/quarrylabs/quarry/internal/project/junit"
+	"github.com/quarrylabs/quarry/internal/project/testplan"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The limits of the flags. That of --attempts is a step's.
+const (
+	mostAttempts = 10
+	mostRuns     = 10000
+	mostShards   = 1000
+)
+
+type testCommand struct {
+	buildCommand
+	choice    testplan.Choice
+	pattern   string
+	junitFile string
+	inOrder   bool
+
+	builds []testBuild // so far
+}
+
+// A testBuild is one of the command's builds.
+type testBuild struct {
+	id       string
+	result   *client.Result
+	failures []*step.Failure // those that stand
+}
+
+func newTestCommand() *cobra.Command {
+	var t testCommand
+	command := &cobra.Command{
+		Use:   "test [FILE[^PROGRAM]]",
+		Short: "Run the tests of a CMake, Meson or Go project",
+		Long: `Run the tests of a recipe of 'quarry init', by default build.json.
+
+Each test runs alone, but for its declared fixtures and order, once what it needs is
+built. One that has passed runs again only if a file that it looked at has changed.
+With PROGRAM, only that program's tests run. The exit code is 1 if a test has failed,
+could not be built, or none matched.`,
+		Example: `  quarry test --junit ../junit.xml
+  quarry test -R '^Parser\.' --runs 100
+  quarry test build.json^db_test --shards 8`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: t.console.run(t.run),
+	}
+	t.addBuildFlags(command)
+	flags := command.Flags()
+	flags.StringVarP(&t.pattern, "tests-regex", "R", "", "run only the tests in whose names `REGEX` matches")
+	flags.IntVar(&t.choice.Attempts, "attempts", 0, "let each test run up to `N` times before it counts as failed")
+	flags.IntVar(&t.choice.Runs, "runs", 0, "run each test `N` times, even if it has passed before")
+	flags.IntVar(&t.choice.Shards, "shards", 0, "split each test that is a whole GoogleTest program into `N` steps")
+	flags.StringVar(&t.junitFile, "junit", "", "write all results to `FILE`, also after a failure")
+	// Finds tests that pass only apart. Off, since that run is serial: 95 s beside 15 for RocksDB. Turn it on in a
+	// nightly job. See journal/daily-tests.md.
+	flags.BoolVar(&t.inOrder, "in-order", false, "if tests share files, also run the whole suite one test at a time")
+	for _, other := range []string{"tests-regex", "attempts", "runs", "shards"} {
+		command.MarkFlagsMutuallyExclusive("in-order", other)
+	}
+	return command
+}
+
+func (t *testCommand) readFlags(command *cobra.Command, source client.Source) (err error) {
+	for name, most := range map[string]int{"attempts": mostAttempts, "runs": mostRuns, "shards": mostShards} {
+		if n, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && (n < 1 || n > most) {
+			return usageErrorf("--%s must be from 1 to %d", name, most)
+		}
+	}
+	if t.pattern != "" {
+		if t.choice.Pattern, err = regexp.Compile(t.pattern); err != nil {
+			return usageErrorf("-R: %w", err)
+		}
+	}
+	if name := source.Output; name != nil && *name != offline.TestsOutput && *name != translate.AllTests {
+		t.choice.Target = *name
+	}
+	switch {
+	case t.detach && t.junitFile != "":
+		return usageErrorf("--detach cannot go with --junit; get the reports with 'quarry wait ID --reports DIR'")
+	case t.project.IsGo && (t.inOrder || t.choice.Shards > 0 || t.choice.Target != ""):
+		return usageErrorf("--in-order, --shards and ^PROGRAM are for CMake and Meson; choose Go's tests with -R")
+	case t.inOrder && t.choice.Target != "":
+		return usageErrorf("--in-order runs the whole suite, so it cannot go with ^PROGRAM")
+	case t.choice.Runs > 0: // a repeated key must give the same recipe
+		t.choice.Nonce = content.Sum([]byte(t.options.User + " " + cmp.Or(t.options.Key, rand.Text()))).Hex()[:32]
+	}
+	t.options.KeepGoing, t.choice.OneRound = true, t.detach
+	return nil
+}
+
+func (t *testCommand) run(command *cobra.Command, args []string) error {
+	ctx := command.Context()
+	source, err := t.openProject(args)
+	if err == nil {
+		err = t.readFlags(command, source)
+	}
+	if source.Output = nil; err != nil {
+		return err
+	} else if !t.project.IsGo && !t.inOrder {
+		return t.runPlan(ctx, source)
+	}
+	if t.inOrder {
+		source.Text = t.project.Derive(goal.Goal{}, nil,
+			map[string]string{offline.TestsOutput: t.project.Offer(translate.AllTests)})
+	} else if source.Text, err = gobuild.ForTests(t.project.Text, gobuild.Choice{
+		Pattern: t.pattern, Attempts: t.choice.Attempts, Runs: t.choice.Runs, Nonce: t.choice.Nonce,
+	}); err != nil {
+		return usageErrorf("%w", err)
+	}
+	return t.connect(ctx, source, func(farm *client.Client, sealed *client.Sealed) error {
+		outcome, err := t.buildRound(ctx, farm, sealed, true)
+		if outcome == nil {
+			return err
+		}
+		results, names := resultsOf(outcome)
+		return t.report(ctx, farm, results, names, true)
+	})
+}
+
+func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
+	plan := testplan.New(t.project, t.choice)
+	round, _ := plan.Next() // the first has no error
+	source.Text = round.Recipe
+	return t.connect(ctx, source, func(farm *client.Client, sealed *client.Sealed) error {
+		asked, detach, keyed := t.options, t.detach, 0
+		for {
+			// Only the builds that run tests are the user's: the key is that of the first, and later ones add to it.
+			t.options, t.detach = asked, detach && round.RunsTests
+			if !round.RunsTests {
+				t.options.Key, t.options.Check = "", false
+			} else if keyed++; keyed > 1 && asked.Key != "" {
+				t.options.Key = fmt.Sprintf("%s/%d", asked.Key, keyed)
+			}
+			outcome, err := t.buildRound(ctx, farm, sealed, round.RunsTests)
+			if outcome == nil {
+				return err
+			}
+			void, err := plan.Take(*outcome)
+			if t.builds[len(t.builds)-1].drop(void); err != nil {
+				return err
+			} else if round, err = plan.Next(); err != nil {
+				return usageErrorf("%w", err)
+			} else if round == nil || t.wasCancelled() || detach && t.builds[len(t.builds)-1].result.Failure != nil {
+				break
+			} else if round.Again > 0 {
+				t.notef("%s looked for files that were not built, and will run again with those.", count(int64(round.Again),
+					"test"))
+			}
+			source.Text = round.Recipe
+			if sealed, err = t.seal(ctx, source, client.Seal); err != nil {
+				return err
+			}
+		}
+		results, names := plan.Results()
+		if plan.MayLackTests() {
+			t.notef("A program that could not be built may have further tests.")
+		}
+		isIncomplete := names == nil || plan.MayLackTests() && t.choice.Pattern == nil
+		return t.report(ctx, farm, results, names, isIncomplete)
+	})
+}
+
+func (t *testCommand) wasCancelled() bool {
+	result := t.builds[len(t.builds)-1].result
+	for _, failure := range append(result.LaterFailures, result.Failure) {
+		if failure != nil && failure.Name == step.Cancelled {
+			return true
+		}
+	}
+	return t.cancelled != nil
+}
+
+// writeJUnit does nothing without that flag.
+func (t *testCommand) writeJUnit(ctx context.Context, file *junit.File) error {
+	if t.junitFile == "" {
+		return nil
+	}
+	text, err := file.Encode()
+	if err == nil {
+		err = t.disk.WriteFile(ctx, client.FileKind{Flag: "--junit", Mode: 0o666, Recognise: junit.Recognise},
+			t.junitFile, text)
+	}
+	if err != nil {
+		return fmt.Errorf("writing %s failed: %w", t.junitFile, err)
+	}
+	return nil
+}

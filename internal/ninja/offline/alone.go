@@ -1,0 +1,179 @@
+package offline
+
+// This file has the steps of "quarry test", which runs each test over only some of the edges. One step prepares such a
+// tree, and lists its tests. A test then reports what it has looked at, so that the client can tell whether it has
+// missed the file of another edge.
+
+import (
+	"bytes"
+	"errors"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/suite"
+	"github.com/quarrylabs/quarry/internal/project/goal"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// PreparedOutput is the output of that step's recipe: the tree for its tests.
+const PreparedOutput = "tree"
+
+// Paths in the steps' trees:
+const (
+	// GraphPath is an input with the goal.Graph, for a listing before anything is built.
+	GraphPath = PartsMount + "/graph.json"
+	// ListPath has a Listed for each test.
+	ListPath = PartsMount + "/list.json"
+	// PassedPath is an empty directory that a test leaves.
+	PassedPath = PartsMount + "/" + passedDir
+	// JUnitPath is a test's report, and LooksPath its Looks.
+	JUnitPath = PartsMount + "/" + testDir + "/" + suite.ReportFile
+	LooksPath = PartsMount + "/" + testDir + "/looks.json"
+)
+
+// Alone says which tree to prepare.
+type Alone struct {
+	Given *big.Int // a bit for each edge whose layer it has
+	Only  []string `json:",omitempty"` // if set, the Key of each test that will run
+	// Pretends puts an empty program at each output, since CTest tells no command whose program it cannot find.
+	Pretends bool `json:",omitempty"`
+}
+
+// Listed is a test, as a client needs to know it.
+type Listed struct {
+	Name  string
+	Names []string `json:",omitempty"` // see suite.Test
+	// Builds says that it may start a build tool, which can ask for any edge.
+	Builds bool `json:",omitempty"`
+	// Program is the one that it runs, unless its command chooses among GoogleTest's tests.
+	Program string `json:",omitempty"`
+}
+
+// Looks are the paths below /build that a test has asked for.
+type Looks struct {
+	Unknown bool   `json:",omitempty"` // the builder cannot tell
+	Paths   []Path `json:",omitempty"`
+	// Absent are those of them that were not there, and that the test did not make.
+	Absent []Path `json:",omitempty"`
+	Listed []Path `json:",omitempty"` // directories
+}
+
+// CheckArgumentsFor is CheckArguments for some edges.
+func CheckArgumentsFor(given *big.Int) []string { return append(CheckArguments(), given.String()) }
+
+// AloneArguments returns the command of a test. A salt makes it another step.
+func AloneArguments(test, salt string) []string {
+	return []string{PartsDir + "/" + ProgramFile, aloneVerb, Key(test), salt}
+}
+
+// narrow makes all other edges phony. With nil it keeps all.
+func (p *Plan) narrow(given *big.Int) {
+	for i, edge := range p.Edges {
+		if given != nil && given.Bit(i) == 0 {
+			p.Edges[i] = Edge{Name: edge.Name, Phony: true}
+		}
+	}
+}
+
+func part(path string) string { return PartsDir + strings.TrimPrefix(path, PartsMount) }
+
+// begin leaves the tests a plan that has only their edges.
+func (a *Alone) begin(plan *Plan) error {
+	if a == nil {
+		return nil
+	}
+	plan.narrow(a.Given)
+	if err := writeJSON(filepath.Join(PartsDir, PlanFile), plan); err != nil || !a.Pretends {
+		return err
+	}
+	var graph goal.Graph
+	err := readJSON(part(GraphPath), &graph)
+	for _, edge := range graph.Edges {
+		for _, file := range edge.Files {
+			if !isCompiled(file) && lookAt(file) == nil && os.MkdirAll(filepath.Dir(file), 0o777) == nil {
+				_ = os.WriteFile(file, nil, 0o777) // without it, a test finds out what it needs by missing it
+			}
+		}
+	}
+	return err
+}
+
+func (a *Alone) choose(tests []suite.Test) []suite.Test {
+	return slices.DeleteFunc(tests, func(test suite.Test) bool {
+		return a.Only != nil && !slices.Contains(a.Only, Key(test.Name))
+	})
+}
+
+func (a *Alone) write(tests []suite.Test, surroundings testRun) (err error) {
+	list, dir := make([]Listed, len(tests)), filepath.Join(PartsDir, runsDir)
+	err = os.MkdirAll(dir, 0o755)
+	for i, test := range tests {
+		list[i] = Listed{Name: test.Name, Names: test.Names, Builds: test.IsOwnTarget || signsOf(test).Builds}
+		if len(test.Command) > 0 && !strings.Contains(strings.Join(test.Command, " "), "--gtest_filter") {
+			list[i].Program = test.Command[0]
+		}
+		if !a.Pretends {
+			err = errors.Join(err, writeJSON(filepath.Join(dir, Key(test.Name)), surroundings.of(test)))
+		}
+	}
+	return errors.Join(err, writeJSON(part(ListPath), list))
+}
+
+// The variables by which GoogleTest runs a part of a program's tests.
+const (
+	ShardsVariable = "GTEST_TOTAL_SHARDS"
+	ShardVariable  = "GTEST_SHARD_INDEX"
+	// ShardedVariable has the test's program. If that is not GoogleTest's, the first shard does all.
+	ShardedVariable = "QUARRY_SHARDED_PROGRAM"
+)
+
+func runAlone(key string) error {
+	var t testRun
+	if err := errors.Join(readJSON(filepath.Join(PartsDir, runsDir, key), &t), os.MkdirAll(part(PassedPath),
+		0o755)); err != nil {
+		return err
+	}
+	if program := os.Getenv(ShardedVariable); program != "" {
+		if text, _ := os.ReadFile(program); !bytes.Contains(text, []byte(ShardsVariable)) { // the test reports any error
+			if os.Getenv(ShardVariable) != "0" {
+				return writeLooks(nil)
+			} else if err := errors.Join(os.Unsetenv(ShardsVariable), os.Unsetenv(ShardVariable)); err != nil {
+				return err
+			}
+		}
+	}
+	before, err := t.try(testRun.runTest)
+	return errors.Join(err, writeLooks(before))
+}
+
+func writeLooks(before survey) error {
+	accesses, known := tracer.Recall()
+	// CTest reads the scripts of all tests, and then this file, before it starts any.
+	accesses = accesses[1+slices.IndexFunc(accesses, func(access tracer.Access) bool {
+		return strings.HasSuffix(access.Path, "/Testing/Temporary/CTestCostData.txt")
+	}):]
+	asked, made, listed := map[Path]bool{}, map[Path]bool{}, map[Path]bool{}
+	for _, access := range accesses {
+		if path := resolve(access); step.Within(string(path), step.DefaultDir) {
+			asked[path] = true
+			made[path] = made[path] || access.Kind != tracer.Look && access.Kind != tracer.List && access.Kind != tracer.Execute
+			listed[path] = listed[path] || access.Kind == tracer.List
+		}
+	}
+	looks := Looks{Unknown: !known}
+	for path := range asked {
+		if looks.Paths = append(looks.Paths, path); listed[path] {
+			looks.Listed = append(looks.Listed, path)
+		}
+		if _, existed := before[path]; !existed && !made[path] {
+			if _, err := peek(path); err != nil {
+				looks.Absent = append(looks.Absent, path)
+			}
+		}
+	}
+	return writeJSON(part(LooksPath), looks)
+}

@@ -1,0 +1,68 @@
+package suite
+
+// This file finds the files that tests and targets name, before anything is built.
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	subdirectory = regexp.MustCompile(`(?m)^subdirs\("(.*)"\)$`)
+	inclusion    = regexp.MustCompile(`(?m)^\s*include\(`)
+	quoted       = regexp.MustCompile(`"([^"\n]+)"`)
+)
+
+// SkimCTest returns the paths for which words in CTest's files may stand. It reports whether those files include
+// scripts, by which projects ask their programs for tests.
+func SkimCTest(dir string) (paths []string, includes bool) {
+	text, _ := os.ReadFile(filepath.Join(dir, "CTestTestfile.cmake")) // without it there are no tests
+	for _, word := range quoted.FindAllSubmatch(text, -1) {
+		paths = append(paths, pathsIn(dir, string(word[1]))...)
+	}
+	includes = inclusion.Match(text)
+	for _, below := range subdirectory.FindAllSubmatch(text, -1) {
+		if next := pathsIn(dir, string(below[1]))[0]; next != dir {
+			more, alsoIncludes := SkimCTest(next)
+			paths, includes = append(paths, more...), includes || alsoIncludes
+		}
+	}
+	return paths, includes
+}
+
+// pathsIn returns the absolute paths for which some words may stand, each as a whole and then in parts.
+func pathsIn(dir string, words ...string) (paths []string) {
+	for _, word := range slices.Concat(words, pathWord.FindAllString(strings.Join(words, " "), -1)) {
+		if !filepath.IsAbs(word) {
+			word = filepath.Join(dir, word)
+		}
+		paths = append(paths, filepath.Clean(word))
+	}
+	return paths
+}
+
+type mesonTarget struct {
+	Name, ID string
+	Filename []string
+}
+
+// mesonTargets returns none for a directory that is not Meson's.
+func mesonTargets(dir string) (targets []mesonTarget) {
+	text, _ := os.ReadFile(filepath.Join(dir, "meson-info/intro-targets.json"))
+	_ = json.Unmarshal(text, &targets)
+	return targets
+}
+
+// MesonTargetFiles returns the first file of each target that has a name in meson.build.
+func MesonTargetFiles(dir, name string) (files []string) {
+	for _, target := range mesonTargets(dir) {
+		if target.Name == name && len(target.Filename) > 0 {
+			files = append(files, target.Filename[0])
+		}
+	}
+	return files
+}

@@ -1,0 +1,175 @@
+// Package junit joins the reports of tests' steps into one file.
+package junit
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// A Verdict is that of a step, which overrules its report.
+type Verdict int
+
+// The verdicts.
+const (
+	Passed Verdict = iota
+	Failed
+	NotBuilt
+	Skipped // only a report can say so
+)
+
+// A Run is one step of a test, or a test that could not have one.
+type Run struct {
+	Name    string
+	Test    string // the name without Suffix
+	Suffix  string // tells the runs and shards of a test apart
+	Verdict Verdict
+	Why     string // for a case that the report does not have
+	// FailedRuns counts the attempts before the last.
+	FailedRuns int
+	Report     []byte // may be empty or damaged
+}
+
+type element struct {
+	XMLName    xml.Name
+	Attributes []xml.Attr `xml:",any,attr"`
+	Inside     string     `xml:",innerxml"`
+}
+
+// A Case is one testcase of the file.
+type Case struct {
+	XMLName    xml.Name   `xml:"testcase"`
+	Name       string     `xml:"name,attr"`
+	Attributes []xml.Attr `xml:",any,attr"`
+	Children   []element  `xml:",any"`
+}
+
+func (c *Case) has(tag string) bool {
+	return slices.ContainsFunc(c.Children, func(child element) bool { return child.XMLName.Local == tag })
+}
+
+func (c *Case) add(tag, message string) {
+	attribute := xml.Attr{Name: xml.Name{Local: "message"}, Value: message}
+	c.Children = append(c.Children, element{XMLName: xml.Name{Local: tag}, Attributes: []xml.Attr{attribute}})
+}
+
+// Verdict returns what a reader of the file will make of the case.
+func (c *Case) Verdict() Verdict {
+	switch {
+	case c.has("error") && len(c.Attributes) == 0:
+		return NotBuilt
+	case c.has("failure") || c.has("error"):
+		return Failed
+	case c.has("skipped"):
+		return Skipped
+	}
+	return Passed
+}
+
+// A Suite has the cases of one Run.
+type Suite struct {
+	Name     string `xml:"name,attr"`
+	Tests    int    `xml:"tests,attr"`
+	Failures int    `xml:"failures,attr"`
+	Errors   int    `xml:"errors,attr"`
+	Skipped  int    `xml:"skipped,attr"`
+	Cases    []Case
+}
+
+// A File is all that "quarry test" has found.
+type File struct {
+	XMLName xml.Name `xml:"testsuites"`
+	Name    string   `xml:"name,attr"`
+	Suites  []Suite  `xml:"testsuite"`
+}
+
+// Join takes the names of all tests, since CTest's report on one also has its fixtures.
+func Join(runs []Run, names []string) *File {
+	file, isTest := &File{Name: "quarry"}, map[string]bool{}
+	for _, name := range names {
+		isTest[name] = true
+	}
+	for _, run := range runs {
+		cases := slices.DeleteFunc(read(run.Report), func(c Case) bool { return c.Name != run.Test && isTest[c.Name] })
+		if suite := run.suite(cases); suite.Tests > 0 {
+			file.Suites = append(file.Suites, suite)
+		}
+	}
+	return file
+}
+
+func (r Run) suite(cases []Case) Suite {
+	for i := range cases {
+		cases[i].Name += r.Suffix
+	}
+	hasFailed := func(c Case) bool { return c.Verdict() == Failed }
+	if r.Verdict != Passed && !slices.ContainsFunc(cases, hasFailed) {
+		cases = slices.DeleteFunc(cases, func(c Case) bool { return c.Name == r.Name })
+		own := Case{Name: r.Name}
+		if r.Verdict == NotBuilt {
+			own.add("error", r.Why)
+		} else {
+			own.add("failure", "Its step has failed, perhaps for a fixture or a test that it depends on.")
+		}
+		cases = append(cases, own)
+	}
+	suite := Suite{Name: r.Name, Tests: len(cases), Cases: cases}
+	for i := range cases {
+		switch c := &cases[i]; {
+		case c.has("error"):
+			suite.Errors++
+		case c.has("failure"):
+			suite.Failures++
+		case c.has("skipped"):
+			suite.Skipped++
+		case r.Verdict == Passed && r.FailedRuns > 0: // as Maven's Surefire spells it
+			c.add("flakyFailure", fmt.Sprintf("flaky: its step passed only at attempt %d", r.FailedRuns+1))
+		}
+	}
+	return suite
+}
+
+// read returns the cases up to any damage.
+func read(report []byte) (cases []Case) {
+	for decoder := xml.NewDecoder(bytes.NewReader(report)); ; {
+		token, err := decoder.Token()
+		if err != nil {
+			return cases
+		}
+		if start, ok := token.(xml.StartElement); ok && start.Name.Local == "testcase" {
+			var c Case
+			if decoder.DecodeElement(&c, &start) == nil {
+				cases = append(cases, c)
+			}
+		}
+	}
+}
+
+// Count returns how many cases have each verdict.
+func (f *File) Count() map[Verdict]int {
+	counts := map[Verdict]int{}
+	for _, suite := range f.Suites {
+		for i := range suite.Cases {
+			counts[suite.Cases[i].Verdict()]++
+		}
+	}
+	return counts
+}
+
+// Encode returns the text of the file.
+func (f *File) Encode() ([]byte, error) {
+	text, err := xml.MarshalIndent(f, "", "  ")
+	return slices.Concat([]byte(xml.Header), text, []byte("\n")), err
+}
+
+// Recognise reports whether a text begins as a JUnit file does, so that a new one may replace it.
+func Recognise(text io.Reader) bool {
+	for decoder := xml.NewDecoder(text); ; {
+		token, err := decoder.Token()
+		if start, ok := token.(xml.StartElement); ok || err != nil {
+			return start.Name.Local == "testsuites" || start.Name.Local == "testsuite"
+		}
+	}
+}

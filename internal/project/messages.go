@@ -1,0 +1,44 @@
+package project
+
+// This file makes what steps have printed fit for the user's terminal and editor.
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/git/answers"
+)
+
+// inSources matches the project's path, also as Meson spells it from the build directory. A flag may come before it.
+var inSources = regexp.MustCompile(`(?m)((?:^|[^\w./-])(?:-\w+)?|\x1b\[[\d;]*[mK])(?:` +
+	Sources + `|(?:/build/build/)?\.\./` + answers.Project + `)($|[^\w.-])`)
+
+// Localise spells each path in the project as it is on this machine.
+func (p *Project) Localise(text string) string {
+	return inSources.ReplaceAllString(text, "${1}"+strings.ReplaceAll(p.Dir, "$", "$$")+"${2}")
+}
+
+// TestPrefix begins the name of each test's step.
+const TestPrefix = "test "
+
+var (
+	warns = regexp.MustCompile(`(?i)\bwarning\b|: note: `)
+	// configureWarning matches a paragraph of CMake's, or a line of Meson's.
+	configureWarning = regexp.MustCompile(`(?m)^CMake (\w+ )?Warning.*\n(( .*|Call Stack.*)?\n)*|^.*\bWARNING: .*\n`)
+)
+
+// MayWarn reports whether a step is neither a test nor one of Quarry's own.
+func MayWarn(stepName string) bool {
+	return !strings.HasPrefix(stepName, TestPrefix) && !strings.HasPrefix(stepName, "|") &&
+		stepName != "all tests in order"
+}
+
+// Warnings returns what a user should see of the output of a step that has succeeded.
+func (p *Project) Warnings(stepName, printed string) string {
+	if stepName == p.generator {
+		printed = strings.Join(configureWarning.FindAllString(printed, -1), "")
+	} else if !warns.MatchString(printed) {
+		return ""
+	}
+	return strings.TrimRight(printed, "\n")
+}

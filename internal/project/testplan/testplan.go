@@ -1,0 +1,314 @@
+// Package testplan decides which builds "quarry test" needs for a CMake or Meson project. It does no I/O.
+//
+// A recipe cannot go on past a failed input, so the plan goes in rounds, each one build. The first gets the graph of
+// the edges, and the second the list of tests. In the third, each test runs over the edges that it names. One that has
+// looked for the file of another edge runs again in a further round, with that edge. See journal/daily-tests.md.
+package testplan
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/project"
+	"github.com/quarrylabs/quarry/internal/project/goal"
+	"github.com/quarrylabs/quarry/internal/project/junit"
+)
+
+// AnswerOutput is the one output of a round that runs no test.
+const AnswerOutput = "answer"
+
+// A Choice is what the user asks for.
+type Choice struct {
+	Pattern                *regexp.Regexp // nil for all
+	Target                 string         // if set, only the tests that name it
+	Attempts, Runs, Shards int            // 0 if not given
+	Nonce                  string         // makes the steps of Runs new
+	// OneRound gives each test all edges, so that one build has the verdict.
+	OneRound bool
+}
+
+// A Round is one build, which must keep going.
+type Round struct {
+	Recipe    []byte
+	RunsTests bool
+	Again     int // how many of its tests have run before, and missed a file
+}
+
+// An Outcome is how that has ended.
+type Outcome struct {
+	Answer []byte          // of a round that runs no test, if it has succeeded
+	Steps  map[string]Step // by name
+}
+
+// A Step has ended in a round.
+type Step struct {
+	Failed       bool
+	FailedRuns   int
+	JUnit, Looks []byte // its reports
+}
+
+// looks are unknown without their report. But a run that was ended, as at its timeout, fails whatever it has missed.
+func (s Step) looks() (looks offline.Looks) {
+	if json.Unmarshal(s.Looks, &looks) != nil {
+		return offline.Looks{Unknown: !s.Failed}
+	}
+	return looks
+}
+
+type test struct {
+	offline.Listed
+	misses int      // how often it has looked for more
+	wants  []string // the files that it has missed
+	// mayWant says that it has missed a path which no edge declares.
+	mayWant bool
+	other   string   // such a path, if it has missed that with all custom edges that can be built
+	given   *big.Int // in its last round
+	results []junit.Run
+	isDone  bool
+}
+
+// A Plan is the state of one command.
+type Plan struct {
+	project     *project.Project
+	choice      Choice
+	goal        goal.Goal
+	graph       *graph   // nil until the next round has got it
+	broken      []string // the edges that have failed
+	targetFiles []string // those of the chosen program
+	names       []string // of all tests; nil until then
+	tests       []*test  // the chosen ones
+	running     []*test  // those that the present round judges
+	stuck       bool     // a round has failed, and the next would be the same
+}
+
+// New returns a plan that has had no round.
+func New(p *project.Project, choice Choice) *Plan {
+	return &Plan{project: p, choice: choice, goal: goal.Goal{Kind: goal.Tests}}
+}
+
+// Next returns nil once each test has its result. An error is the user's.
+func (p *Plan) Next() (*Round, error) {
+	if p.graph != nil && p.waitsInVain() {
+		p.graph, p.goal.Broken = nil, slices.Sorted(slices.Values(p.broken))
+	}
+	switch {
+	case p.stuck:
+		return nil, nil
+	case p.graph == nil:
+		outputs := map[string]string{AnswerOutput: p.project.Offer(goal.Answer)}
+		return &Round{Recipe: p.project.Derive(p.goal, nil, outputs)}, nil
+	case p.choice.Target != "" && len(p.targetFiles) == 0:
+		return nil, fmt.Errorf("the project builds no program %q", p.choice.Target)
+	case p.names == nil:
+		given := p.graph.withNeeds(without(p.toList(), p.graph.blocked(p.broken, true)))
+		return &Round{Recipe: p.newWriter().listRecipe(offline.Alone{Given: given, Pretends: !p.graph.AsksPrograms})}, nil
+	}
+	return p.nextTests(), nil
+}
+
+// toList returns the edges that the list of tests may depend on.
+func (p *Plan) toList() *big.Int {
+	if !p.graph.AsksPrograms {
+		return new(big.Int)
+	} else if p.choice.Target != "" {
+		return p.graph.makers(p.targetFiles)
+	}
+	return p.graph.all
+}
+
+// waitsInVain reports whether something that is wanted is held up only as a compile waits for a broken edge that it
+// has not declared. Ninja would build it.
+func (p *Plan) waitsInVain() bool {
+	if len(p.broken) == len(p.goal.Broken) {
+		return false
+	}
+	wanted := new(big.Int)
+	if p.names == nil {
+		wanted.And(p.toList(), p.graph.custom)
+	}
+	for _, t := range p.tests {
+		if !t.isDone {
+			wanted = union(wanted, p.wanted(t))
+		}
+	}
+	return meet(wanted, without(p.graph.blocked(p.broken, true), p.graph.blocked(p.broken, false)))
+}
+
+// required returns the edges without which a test has no verdict.
+func (p *Plan) required(t *test) *big.Int {
+	edges := p.graph.makers(slices.Concat(t.Names, t.wants))
+	if t.other != "" {
+		return union(edges, p.graph.custom)
+	}
+	return edges
+}
+
+// wanted returns the edges that a test gets if they can be built.
+func (p *Plan) wanted(t *test) *big.Int {
+	if t.Builds || t.misses > 1 || p.choice.OneRound {
+		return p.graph.all
+	}
+	edges := union(p.required(t), p.toList())
+	// Unlike a compile or a link, a custom edge can change any file. So the verdict on a whole suite waits for those.
+	if t.mayWant || p.choice.Pattern == nil && p.choice.Target == "" {
+		return union(edges, p.graph.custom)
+	}
+	return edges
+}
+
+func (p *Plan) nextTests() *Round {
+	round, blocked := &Round{RunsTests: true}, p.graph.blocked(p.broken, true)
+	var all []*test
+	p.running = nil
+	trees := map[string]*big.Int{}
+	for _, t := range p.tests {
+		required := p.required(t)
+		if t.isDone && !t.hasPassed() {
+			continue
+		} else if !t.isDone && meet(required, blocked) {
+			t.end(junit.Run{Name: t.Name, Verdict: junit.NotBuilt, Why: p.whyNotBuilt(t, required)})
+			continue
+		}
+		edges := p.wanted(t)
+		key := string(edges.Bytes())
+		if trees[key] == nil {
+			trees[key] = p.graph.withNeeds(without(edges, blocked))
+		}
+		if t.given, all = trees[key], append(all, t); !t.isDone { // those that have passed are hits, and complete the build
+			p.running, round.Again = append(p.running, t), round.Again+min(t.misses, 1)
+		}
+	}
+	if len(p.running) == 0 {
+		return nil
+	}
+	round.Recipe = p.newWriter().testsRecipe(all)
+	return round
+}
+
+func (p *Plan) whyNotBuilt(t *test, required *big.Int) string {
+	var failed []string
+	needed := p.graph.withNeeds(required)
+	for i, edge := range p.graph.Edges {
+		if needed.Bit(i) == 1 && slices.Contains(p.broken, edge.Name) {
+			failed = append(failed, edge.Name)
+		}
+	}
+	if t.other != "" && !meet(p.graph.makers(slices.Concat(t.Names, t.wants)), p.graph.blocked(p.broken, true)) {
+		return fmt.Sprintf("it looks for %s, which a command may make that needs %s, and that has failed", t.other, failed[0])
+	}
+	return fmt.Sprintf("it needs %s, which has failed", failed[0])
+}
+
+func (t *test) end(results ...junit.Run) { t.results, t.isDone = results, true }
+
+func (t *test) hasPassed() bool {
+	return !slices.ContainsFunc(t.results, func(r junit.Run) bool { return r.Verdict != junit.Passed })
+}
+
+// Take follows each round. It returns the steps whose failures are no verdict, since those tests have missed a file.
+func (p *Plan) Take(o Outcome) (void []string, err error) {
+	if p.graph == nil {
+		var g goal.Graph
+		if p.stuck = o.Answer == nil; !p.stuck {
+			err = json.Unmarshal(o.Answer, &g)
+			p.graph = newGraph(g)
+			p.targetFiles = p.graph.filesCalled(p.choice.Target)
+		}
+		return nil, err
+	}
+	known := len(p.broken)
+	for _, edge := range p.graph.Edges {
+		if o.Steps[edge.Step].Failed || o.Steps["|encore "+edge.Step].Failed {
+			p.broken = append(p.broken, edge.Name)
+		}
+	}
+	if p.names != nil {
+		return p.judge(o), nil
+	} else if o.Answer == nil {
+		p.stuck = len(p.broken) == known
+		return nil, nil
+	}
+	var list []offline.Listed
+	err = json.Unmarshal(o.Answer, &list)
+	p.choose(list)
+	return nil, err
+}
+
+func (p *Plan) choose(list []offline.Listed) {
+	p.names = []string{}
+	isTarget := func(file string) bool { return slices.Contains(p.targetFiles, file) }
+	for _, listed := range list {
+		p.names = append(p.names, listed.Name)
+		if (p.choice.Pattern == nil || p.choice.Pattern.MatchString(listed.Name)) &&
+			(p.choice.Target == "" || slices.ContainsFunc(listed.Names, isTarget)) {
+			p.tests = append(p.tests, &test{Listed: listed})
+		}
+	}
+}
+
+func (p *Plan) judge(o Outcome) (void []string) {
+	blocked, everything := p.graph.blocked(p.broken, true), p.graph.all
+	for _, t := range p.running {
+		if meet(t.given, blocked) {
+			continue
+		}
+		var results []junit.Run
+		var steps []string
+		var missed miss
+		for _, r := range p.runsOf(t) {
+			name := offline.TestStepName(r.name)
+			s, ended := o.Steps[name]
+			if steps = append(steps, name); !ended {
+				results = append(results, junit.Run{Name: r.name, Verdict: junit.NotBuilt, Why: "a step before it has failed"})
+				continue
+			} else if s.Failed || s.JUnit != nil || r.shard == 0 { // or else the program has no shards
+				results = append(results, ResultOf(t.Name, r.name, s))
+			}
+			if t.given.Cmp(everything) != 0 {
+				m := p.graph.missed(s.looks(), t.Names, t.given)
+				missed.files, missed.other = append(missed.files, m.files...), max(missed.other, m.other)
+			}
+		}
+		if missed.files == nil && missed.other == "" {
+			t.end(results...)
+			continue
+		}
+		void, t.misses, t.wants = append(void, steps...), t.misses+1, append(t.wants, missed.files...)
+		if missed.files == nil { // or else those may be all that it lacks
+			if t.mayWant = true; without(without(p.graph.custom, blocked), t.given).Sign() == 0 {
+				t.other = missed.other
+			}
+		}
+	}
+	return void
+}
+
+// ResultOf returns the result of one run of a test.
+func ResultOf(test, run string, s Step) junit.Run {
+	result := junit.Run{Name: run, Test: test, Report: s.JUnit, FailedRuns: s.FailedRuns,
+		Suffix: strings.TrimPrefix(run, test)}
+	if s.Failed {
+		result.Verdict = junit.Failed
+	}
+	return result
+}
+
+// Results returns those of the chosen tests, and the names of all.
+func (p *Plan) Results() (results []junit.Run, names []string) {
+	for _, t := range p.tests {
+		if results = append(results, t.results...); !t.isDone {
+			results = append(results, junit.Run{Name: t.Name, Verdict: junit.NotBuilt, Why: "the build has ended before it"})
+		}
+	}
+	return results, p.names
+}
+
+// MayLackTests reports whether a broken edge may have kept tests from being listed.
+func (p *Plan) MayLackTests() bool {
+	return p.graph != nil && p.names != nil && meet(p.toList(), p.graph.blocked(p.broken, true))
+}

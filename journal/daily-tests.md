@@ -1,0 +1,26 @@
+# Tests that wait only for what they need
+
+**The problem.** The output `tests` lists the tests after all edges, so one broken library stops all. It cannot choose a test, and it may run the suite again in order: 95 s for RocksDB, beside 15 for `ctest -j6`.
+
+A recipe has no optional input, and nothing in it can go on past a failure. Which edges can be built is thus known only after a build.
+
+| option | why not |
+| --- | --- |
+| Give the pattern to the generator. | Each new pattern would configure again. |
+| Let edges succeed with a note of their failure. | Failures would enter the trace, and tests would share no compile with builds. |
+| Build all, and leave out what has failed. | It is right, but one chosen test waits for every link of the project. |
+| Make each test a generator that asks for more. | It adds a step to each test, and still cannot pass over a broken edge. |
+| **The client goes in rounds.** | Chosen. The generated recipe offers each edge's layer, and the client lays trees together. |
+
+**A verdict without a file.** A test that globs for its cases passes on a tree that lacks them. So each test reports its looks, and the client compares those with the outputs of the edges that it lacked. For compiles and links that is exact. A custom edge may write what it does not declare, so any absent path counts while one is lacking. It may also change a file that exists, which no look shows. A run of all tests therefore gives each the custom edges. A run of chosen tests does not, and then equals `ninja PROGRAM && ctest -R`.
+
+The client judges, and not the step, so that a test's identity does not depend on what else is built.
+
+**What went wrong at first.**
+
+- CTest reads the lists of all programs before it starts one test, so each test seemed to need a broken neighbour. Looks now count from CTest's reading of its cost data.
+- The stand-in for git probes its own directory, which passed for a missed file. Only the sources and the build directory count.
+- A compile waits for all generated headers, also those that need a broken library. If that alone holds up a test, the project is translated once more without those waits.
+- The same rule took each link that lists its tests for a maker of headers. So test programs were built one after another.
+
+**Shards** use GoogleTest's variables. Whether a program heeds them is known only once it is built, so the step looks for the variable's name in it. Otherwise the first shard does all.

@@ -1,0 +1,211 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestAnyTargetIsBuiltWithNoEditOfTheRecipe(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"CMake": {
+			cmake: `add_subdirectory(d)
+				add_custom_target(broken ALL false)
+				add_custom_target(docs sh -c "echo text >manual" USES_TERMINAL)`,
+			files: names{"d/CMakeLists.txt": "add_executable(tool EXCLUDE_FROM_ALL ../a.c)"},
+		},
+		"Meson": {
+			meson: `subdir('d')
+				custom_target('broken', output: 'b', command: 'false', build_by_default: true)
+				run_target('docs', command: ['sh', '-c', 'echo text >manual'])`,
+			files: names{"d/meson.build": "executable('tool', '../a.c', build_by_default: false)"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			before := w.Read("p/build.json")
+			for _, target := range []string{"tool", "d/tool", "d-tool", "docs"} {
+				w.Build("p/build.json^"+target, "-o", "out")
+			}
+			equal(t, "results", w.Shell("out/tool 3 || echo $?; cmp out/tool out/d-tool; cat out/docs/manual"), "3\ntext\n")
+			contains(t, "failure", w.BuildFails("step_failed", "p/build.json^tol").Failure.Message, `no target "tol"`)
+			equal(t, "the recipe", w.Read("p/build.json"), before)
+		})
+	}
+}
+
+func TestInstallGivesTheTreeThatTheToolDoes(t *testing.T) {
+	const library = "int f(void) { return 0; }"
+	for name, c := range map[string]struct {
+		suiteCase
+		configure string
+	}{
+		"CMake": {configure: "cmake -GNinja -S p -B b", suiteCase: suiteCase{cmake: `add_library(l SHARED l.c)
+			set_target_properties(l PROPERTIES VERSION 1.2 SOVERSION 1)
+			add_executable(unwanted a.c)
+			install(TARGETS app l)
+			install(FILES l.c DESTINATION /etc)`}},
+		"Meson": {configure: "meson setup b p", suiteCase: suiteCase{meson: `executable('e', 'a.c', install: true)
+			shared_library('l', 'l.c', version: '1.2.0', install: true)
+			install_data('l.c', install_dir: '/etc')`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.files = names{"l.c": library}
+			w := c.write(t)
+			w.Shell(c.configure + " && DESTDIR=$PWD/real ninja -C b install")
+			w.Build("p/build.json^install", "-o", "out")
+			const list = "; find . -printf '%y %p %l\n' | sort"
+			contains(t, "the real tree", w.Shell("cd real"+list), "libl.so.1")
+			equal(t, "the tree", w.Shell("cd out/install"+list), w.Shell("cd real"+list))
+		})
+	}
+}
+
+func TestInitTakesAPresetForASecondConfiguration(t *testing.T) {
+	const presets = `{"version": 3, "configurePresets": [{"name": "NAME", "generator": "Unix Makefiles",
+		"binaryDir": "${sourceDir}/elsewhere", "cacheVariables": {"WORD": "NAME"}}]}`
+	w := suiteCase{cmake: `file(WRITE ${CMAKE_BINARY_DIR}/word "[${WORD}]")`, files: names{
+		"CMakePresets.json": strings.ReplaceAll(presets, "NAME", "shared"), ".gitignore": "CMakeUserPresets.json",
+		"CMakeUserPresets.json": strings.ReplaceAll(presets, "NAME", "mine"),
+	}, prepare: "git init -q"}.write(t)
+	for file, word := range map[string]string{"build.json": "", "shared.json": "shared", "mine.json": "mine"} {
+		if word != "" {
+			w.Quarry("init", "-C", "p", "--file", file, "--preset", word).Expect(t, 0)
+		}
+		w.Build("p/"+file+"^build-directory", "-o", "out")
+		equal(t, file, w.Read("out/build-directory/word"), "["+word+"]")
+	}
+	w.Quarry("init", "-C", "p", "--file", "d/build.json").Expect(t, 2)
+}
+
+var withLibraries = names{
+	"d/inner.c": "int inner(void) {\n\treturn 1; // the inner line\n}\n",
+	"outer.c":   "int inner(void);\nint outer(void) { return 40 + inner(); }\n",
+	"main.c": "#include <stdio.h>\n#include \"made.h\"\nint outer(void);\n" +
+		`int main(int c, char **v) { printf("%d %s %s\n", outer(), MADE, c > 1 ? v[1] : ""); return 7; }`,
+	"made.in":          "#define MADE \"made\"\n",
+	"d/CMakeLists.txt": "add_library(inner SHARED inner.c)",
+	"d/meson.build":    "inner = shared_library('inner', 'inner.c')",
+}
+
+var librariesCases = map[string]suiteCase{
+	"CMake": {files: withLibraries, options: []string{"-DCMAKE_BUILD_TYPE=Debug"}, cmake: `add_subdirectory(d)
+		add_library(outer SHARED outer.c)
+		set_target_properties(outer PROPERTIES VERSION 1.2 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_SOURCE_DIR}/lib)
+		target_link_libraries(outer PRIVATE inner)
+		add_custom_command(OUTPUT made.h COMMAND cp ${CMAKE_SOURCE_DIR}/made.in made.h DEPENDS made.in)
+		add_executable(main main.c made.h)
+		target_include_directories(main PRIVATE ${CMAKE_BINARY_DIR})
+		target_link_libraries(main outer)`},
+	"Meson": {files: withLibraries, meson: `subdir('d')
+		outer = shared_library('outer', 'outer.c', link_with: inner, version: '1.2.0')
+		made = custom_target('made', input: 'made.in', output: 'made.h', command: ['cp', '@INPUT@', '@OUTPUT@'])
+		executable('main', 'main.c', made, link_with: outer)`},
+}
+
+func TestRunStartsAProgramWithItsLibraries(t *testing.T) {
+	for name, c := range librariesCases {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			equal(t, "output", w.Quarry("run", "p/build.json^main", "--", "--json").Expect(t, 7).Stdout, "41 made --json\n")
+			w.Shell("sed -i 's/return 1/return 2/' p/d/inner.c")
+			equal(t, "output after an edit", w.Quarry("run", "p/build.json^main").Expect(t, 7).Stdout, "42 made \n")
+			contains(t, "error", w.Quarry("run", "p/build.json^all").Expect(t, 2).Stderr, "no program")
+			w.Write("p/main.c", "#error broken")
+			equal(t, "output of an old program", w.Quarry("run", "p/build.json^main").Expect(t, 1).Stdout, "")
+		})
+	}
+}
+
+func TestGdbFindsTheSources(t *testing.T) {
+	testkit.Need(t, "/usr/bin/gdb")
+	for name, c := range librariesCases {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			w.Write("commands", "break main\nrun\nbreak inner\ncontinue\n")
+			printed := w.StartProgram([]string{"QUARRY_CONFIG=" + w.Config, "XDG_CACHE_HOME=" + w.Home()}, "sh", "-c",
+				harness.Program(t)+" run --gdb p/build.json^main <commands").Wait().Stdout
+			contains(t, "what gdb prints", printed, "return 1; // the inner line")
+		})
+	}
+}
+
+func TestCompileCommandsWorkInTheCheckout(t *testing.T) {
+	for name, c := range librariesCases {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			w.Quarry("compdb", "p/build.json").Expect(t, 0)
+			w.Quarry("compdb", "p/build.json").Expect(t, 0) // over its own file
+			var compiles []struct {
+				Directory, File string
+				Arguments       []string
+			}
+			if err := json.Unmarshal([]byte(w.Read("p/compile_commands.json")), &compiles); err != nil {
+				t.Fatal(err)
+			}
+			var files []string
+			for _, compile := range compiles {
+				files = append(files, strings.TrimPrefix(compile.File, w.Path("p")))
+				check := exec.Command(compile.Arguments[0], append(compile.Arguments[1:], "-fsyntax-only", "-MF", "/dev/null")...)
+				check.Dir = compile.Directory
+				if printed, err := check.CombinedOutput(); err != nil || !slices.Contains(compile.Arguments, compile.File) {
+					t.Errorf("%q: %v\n%s", compile.Arguments, err, printed)
+				}
+			}
+			equal(t, "files", strings.Join(slices.Sorted(slices.Values(files)), " "), "/a.c /d/inner.c /main.c /outer.c")
+		})
+	}
+}
+
+func TestWarningsAndErrorsNameTheCheckout(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"CMake": {cmake: `message(WARNING "from the tool")`},
+		"Meson": {meson: "warning('from the tool')"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			w.Write("p/a.c", "#warning careful "+w.Salt+"\nint main(void) {}\n")
+			first := w.Quarry("build", "p/build.json^app").Expect(t, 0).Stderr
+			contains(t, "notes", first, w.Path("p/a.c")+":1:2: warning: #warning careful")
+			contains(t, "notes", first, "from the tool")
+			if again := w.Quarry("build", "p/build.json^app").Expect(t, 0).Stderr; strings.Contains(again, "careful") {
+				t.Errorf("a step that did not run has warned: %s", again)
+			}
+			w.Write("p/a.c", "#error broken\n")
+			failure := w.Quarry("build", "p/build.json^build-directory").Expect(t, 1).Stderr
+			if contains(t, "failure", failure, "\n"+w.Path("p/a.c")+":1:2: error"); strings.Contains(failure, "|tree") {
+				t.Errorf("the failure names Quarry's own steps: %s", failure)
+			}
+		})
+	}
+}
+
+func TestAProjectThatAsksForTheDateOutlastsAnEdit(t *testing.T) {
+	const stamps = "\nfile(WRITE ${CMAKE_BINARY_DIR}/date ${now})\nadd_test(NAME a COMMAND app)"
+	for name, c := range map[string]struct{ cmake, date string }{
+		"of CMake": {`string(TIMESTAMP now "%Y-%m-%d %H:%M:%S" UTC)`, "2000-01-01 00:00:00"},
+		"of date":  {"execute_process(COMMAND date +%s OUTPUT_VARIABLE now)", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := suiteCase{cmake: c.cmake + stamps, files: names{"README": "1"}}.write(t)
+			w.Build("p/build.json", "-o", "out")
+			contains(t, "the date", w.Read("out/build-directory/date"), c.date)
+			w.Write("p/README", "2")
+			built := w.Build("p/build.json^tests")
+			equal(t, "steps that ran", ranOf(w, built, "conf")+ranOf(w, built, "test"), "")
+		})
+	}
+}
+
+func TestTheManualsDailyWorkRuns(t *testing.T) {
+	testkit.Need(t, "/usr/bin/cc", "/usr/bin/ninja", "/usr/bin/cmake")
+	w := onShared(t)
+	w.Shell("cp -r " + harness.SourcePath(t, "examples/cmake/project") + " p")
+	runBlock(t, w, "cd p; export XDG_CACHE_HOME="+w.Home()+"\n"+blocksOf(t, "docs/daily.md")[0], 0)
+	w.Shell("test -x out/install/usr/local/bin/primes; grep -q testcase junit.xml; test -s p/compile_commands.json")
+}

@@ -1,0 +1,208 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// runTests runs "quarry test", and returns its build, and each case of its JUnit file with its verdict.
+func runTests(t *testing.T, w *harness.Workspace, code int, args ...string) (built harness.Build, verdicts string) {
+	t.Helper()
+	if len(args) == 0 || !strings.HasPrefix(args[0], "p/") {
+		args = append([]string{"p/build.json"}, args...)
+	}
+	result := w.JSON(code, "test", append(args, "--junit", "junit.xml")...)
+	var file struct {
+		Cases []struct {
+			Name     string                       `xml:"name,attr"`
+			Children []struct{ XMLName xml.Name } `xml:",any"`
+		} `xml:"testsuite>testcase"`
+	}
+	if err := json.Unmarshal([]byte(result.Stdout), &built); err != nil {
+		t.Fatal(err, result.Stdout)
+	} else if err := xml.Unmarshal([]byte(w.Read("junit.xml")), &file); err != nil {
+		t.Fatal(err)
+	}
+	equal(t, "state", built.State, []string{"succeeded", "failed"}[code])
+	var all []string
+	for _, c := range file.Cases {
+		for _, child := range c.Children {
+			if tag := child.XMLName.Local; !strings.HasPrefix(tag, "system-") && tag != "properties" {
+				c.Name += ":" + tag
+			}
+		}
+		all = append(all, c.Name)
+	}
+	slices.Sort(all)
+	return built, strings.Join(all, " ")
+}
+
+func expectTests(t *testing.T, w *harness.Workspace, code int, want string, args ...string) harness.Build {
+	t.Helper()
+	built, verdicts := runTests(t, w, code, args...)
+	equal(t, fmt.Sprint("verdicts of ", args), verdicts, want)
+	return built
+}
+
+const brokenCMake = "add_library(broken broken.c)\nadd_executable(user a.c)\ntarget_link_libraries(user broken)\n"
+
+func TestATestWaitsOnlyForWhatItNeeds(t *testing.T) {
+	const tests = "add_test(NAME good COMMAND app)\nadd_test(bad app 1)\nadd_test(NAME uses COMMAND user)\n"
+	for name, c := range map[string]suiteCase{
+		"CMake": {cmake: brokenCMake + tests},
+		"a generated header that is broken too": {
+			cmake: brokenCMake + tests + "add_custom_command(OUTPUT x.h COMMAND user)\nadd_custom_target(x ALL DEPENDS x.h)",
+		},
+		"Meson": {meson: `user = executable('user', 'a.c', link_with: static_library('broken', 'broken.c'))
+			test('good', app)
+			test('bad', app, args: '1')
+			test('uses', find_program('true'), depends: user)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.files = names{"broken.c": "#error broken"}
+			w := c.write(t)
+			expectTests(t, w, 0, "good", "-R", "^go+d")
+			expectTests(t, w, 1, "bad:failure good uses:error")
+			expectTests(t, w, 1, "uses:error", "-R", "uses")
+			expectTests(t, w, 1, "bad:failure good", "p/build.json^app")
+			expectTests(t, w, 1, "", "-R", "absent")
+		})
+	}
+}
+
+func TestAChosenTestBuildsNothingElse(t *testing.T) {
+	w := suiteCase{cmake: `add_library(l SHARED a.c)
+		add_executable(hidden EXCLUDE_FROM_ALL a.c)
+		target_link_libraries(hidden l)
+		add_executable(slow a.c)
+		add_custom_command(OUTPUT never.o COMMAND sleep 1000)
+		target_sources(slow PRIVATE never.o)
+		add_test(NAME a COMMAND hidden)`}.write(t)
+	expectTests(t, w, 0, "a", "-R", "a")
+}
+
+// Each test passes without the file, and fails with it, or the reverse.
+func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
+	const declared = "add_executable(other a.c)\n"
+	const undeclared = "add_executable(other a.c)\nadd_custom_command(TARGET other POST_BUILD COMMAND touch side.c)\n"
+	for name, c := range map[string]struct {
+		cmake, script, want string
+		code                int
+	}{
+		"runs a program":     {cmake: declared, script: "./oth''er", want: "a"},
+		"probes for one":     {cmake: declared, script: "! test -e oth''er", want: "a:failure", code: 1},
+		"lists a directory":  {cmake: declared, script: "! ls | grep -x oth.r", want: "a:failure", code: 1},
+		"needs a by-product": {cmake: undeclared, script: "cat side.c", want: "a"},
+		"probes for that":    {cmake: undeclared, script: "! test -e side.c", want: "a:failure", code: 1},
+		"one that is broken": {cmake: brokenCMake, script: "! test -e us''er", want: "a:error", code: 1},
+		"a by-product beside a broken command": {
+			cmake:  undeclared + "add_custom_target(broken ALL false)\n",
+			script: "cat side.c", want: "a",
+		},
+		"a broken command's": {
+			cmake:  brokenCMake + "add_custom_command(TARGET user POST_BUILD COMMAND touch side.c)\n",
+			script: "! test -e side.c", want: "a:error", code: 1,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := suiteCase{
+				cmake: c.cmake + "add_test(NAME a COMMAND sh ../project/script)",
+				files: names{"script": c.script, "broken.c": "#error broken"},
+			}.write(t)
+			expectTests(t, w, c.code, c.want, "-R", "a")
+			expectTests(t, w, c.code, c.want)
+		})
+	}
+}
+
+func TestTestsRunAloneUnlessInOrder(t *testing.T) {
+	w := suiteCase{cmake: `add_executable(setter a.c)
+		add_test(NAME setup COMMAND sh -c "$0 && touch ready" $<TARGET_FILE:setter>)
+		add_test(NAME first COMMAND sh -c "cat ready && touch shared")
+		add_test(NAME second COMMAND test ! -e shared)
+		add_test(NAME skips COMMAND app 5)
+		set_tests_properties(setup PROPERTIES FIXTURES_SETUP f)
+		set_tests_properties(first PROPERTIES FIXTURES_REQUIRED f)
+		set_tests_properties(skips PROPERTIES SKIP_RETURN_CODE 5)`}.write(t)
+	expectTests(t, w, 0, "first", "-R", "first")
+	expectTests(t, w, 0, "first second setup skips:skipped")
+	built, _ := runTests(t, w, 1, "--in-order")
+	contains(t, "failure", built.Failure.Message, "not all in order")
+}
+
+func TestRunsAndAttemptsReachEachTest(t *testing.T) {
+	w := suiteCase{cmake: "add_test(NAME a COMMAND app)\n" +
+		`add_test(NAME coin COMMAND sh -c "exit $(shuf -i 0-3 -n 1 | tr 23 00)")`}.write(t)
+	expectTests(t, w, 0, "a", "-R", "a")
+	for range 2 {
+		built := expectTests(t, w, 0, "a (run 1) a (run 2)", "-R", "a", "--runs", "2")
+		equal(t, "tests that ran", strings.Count(ranOf(w, built, "test a"), "(run"), 2)
+	}
+	built, verdicts := runTests(t, w, 0, "-R", "coin", "--runs", "60", "--attempts", "10") // a quarter of the tosses fail
+	flaky := strings.Count(w.Quarry("steps", built.ID).Expect(t, 0).Stdout, "flaky")
+	if flaky == 0 || flaky != strings.Count(verdicts, ":flakyFailure") {
+		t.Errorf("%d steps are flaky, and the cases are %s", flaky, verdicts)
+	}
+	first, _ := runTests(t, w, 0, "-R", "a", "--runs", "2", "--key", w.Salt)
+	second, _ := runTests(t, w, 0, "-R", "a", "--runs", "2", "--key", w.Salt)
+	equal(t, "the build of a repeated key", second.ID, first.ID)
+	w.Wait(strings.TrimSpace(w.Quarry("test", "p/build.json", "-R", "a", "--detach").Expect(t, 0).Stdout))
+	w.Quarry("test", "p/build.json", "--attempts", "11").Expect(t, 2)
+}
+
+// fakeGoogleTest has three tests, of which the last fails, and shards as GoogleTest does.
+const fakeGoogleTest = `#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+int main(int c, char **v) {
+	if (c > 1 && !strcmp(v[1], "--gtest_list_tests")) return !printf("S.\n  a\n  b\n  c\n");
+	if (c > 1) return v[1][strlen(v[1]) - 1] == 'c';
+	char *all = getenv("GTEST_TOTAL_SHARDS");
+	return !all || 2 % atoi(all) == atoi(getenv("GTEST_SHARD_INDEX"));
+}`
+
+func TestAGoogleTestProgramIsSplitIntoShards(t *testing.T) {
+	w := suiteCase{
+		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\nadd_test(NAME plain COMMAND app)",
+		files: names{"g.c": fakeGoogleTest},
+	}.write(t)
+	expectTests(t, w, 1, "g (shard 1) g (shard 2) g (shard 3):failure plain (shard 1)", "--shards", "3")
+}
+
+func TestTestsThatAProgramListsAreChosen(t *testing.T) {
+	w := suiteCase{
+		cmake: brokenCMake + "include(GoogleTest)\nadd_executable(g g.c)\n" +
+			"gtest_discover_tests(user)\ngtest_discover_tests(g)",
+		files: names{"g.c": fakeGoogleTest, "broken.c": "#error broken"},
+	}.write(t)
+	expectTests(t, w, 0, "S.a S.b", "-R", `S\.[ab]`)
+	expectTests(t, w, 1, "S.a S.b S.c:failure", "p/build.json^g")
+	_, verdicts := runTests(t, w, 1, "-R", "^[^S]|a")
+	equal(t, "verdicts", verdicts, "S.a user_NOT_BUILT:error")
+}
+
+func TestTestsOfAProjectThatDoesNotConfigureLeaveAFailure(t *testing.T) {
+	w := suiteCase{cmake: "message(FATAL_ERROR no)"}.write(t)
+	expectTests(t, w, 1, "step configure:error")
+}
+
+func TestGoProjectsAreRunAndTested(t *testing.T) {
+	testkit.Need(t, "go")
+	w := onShared(t)
+	w.Write("p/go.mod", "module example.com/p\n\ngo 1.24\n")
+	w.Write("p/l/l_test.go", "package l\n\nimport \"testing\"\n\n"+
+		"func TestGood(*testing.T) {}\nfunc TestBad(t *testing.T) { t.Fail() } // "+w.Salt+"\n")
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	w.Write("p/later/main.go", "package main\n\nimport \"os\"\n\nfunc main() { os.Exit(len(os.Args)) }\n")
+	w.Quarry("run", "p/build.json^later", "--", "a", "b").Expect(t, 3)
+	expectTests(t, w, 0, "TestGood", "-R", "Good")
+	expectTests(t, w, 1, "TestBad:failure TestGood")
+	expectTests(t, w, 1, "step no tests:error", "-R", "absent")
+}
