@@ -23,7 +23,7 @@ With both changes, the burst with 2,048 slots had no void run. That is one run. 
 
 ## The lock of the machine's mounts
 
-Sixteen runs of that Day's base build were void for their files. Five builders of 32 slots were then put on two cores, of which a real-time loop took 30%, and built a cold project. The supervisor printed the kernel's stack of each blocked thread that it saw while the file server was late.
+Sixteen runs of that Day's base build were void for their files. A whole cluster with five builders of 32 slots was then put on two cores of a busy machine, and built a cold project. The supervisor printed the kernel's stack of each blocked thread that it saw while the file server was late.
 
 | the thread waited for | looks |
 | --- | --- |
