@@ -15,6 +15,8 @@ Rows are keyed by PID namespace, whose number no other can take while its builde
 
 The program on `sys_exit` used to be detached three seconds after the last step. It now stays, since attaching a program that another builder may still hold needs a second protocol, and one copy costs little. The kernel charges the rows, 18 KiB for each running step, to the cgroup of the builder that made the table.
 
+A row is allocated when its step starts, from a small stock that the kernel refills without waiting for memory. In a Day of 1,161,700 steps that failed eight times, on eight machines, and each step was handed back. The builder now tries again for up to six seconds. A table with all of its rows allocated would take over a gigabyte, and a map of its own for each cell would make each new cell wait for RCU.
+
 The program that [logs look-ups](logging-look-ups.md) is still each supervisor's own. It is attached only while a workspace step runs.
 
 ## What it gained

@@ -188,6 +188,23 @@ func (s *Shared) register() (err error) {
 	return nil
 }
 
+// Add puts a step's row into the table.
+func (s *Shared) Add(namespace uint32, row any) error {
+	return outlastShortage(func() error { return s.Table.Put(namespace, row) })
+}
+
+// outlastShortage repeats a call that finds no memory. The kernel takes rows from a small stock for each processor,
+// which it refills afterwards and without reclaiming pages. So a few calls in a million fail on a sound machine.
+func outlastShortage(put func() error) error {
+	const firstPause, longestPause = 100 * time.Microsecond, 5 * time.Second
+	err := put()
+	for pause := firstPause; errors.Is(err, unix.ENOMEM) && pause < longestPause; pause *= 2 {
+		time.Sleep(pause)
+		err = put()
+	}
+	return err
+}
+
 // sweep removes the rows of builders that were killed, which would otherwise fill the table one day.
 func (s *Shared) sweep() {
 	var left []uint32

@@ -68,7 +68,7 @@ var Open = sync.OnceValues(func() (*Counter, error) {
 
 // Begin is for a step that is about to start. It takes the inode numbers of its PID namespace and of its supervisor's.
 func (c *Counter) Begin(step, supervisor uint32) error {
-	return c.shared.Table.Put(step, row{Owner: c.shared.Owner, Friend: supervisor})
+	return c.shared.Add(step, row{Owner: c.shared.Owner, Friend: supervisor})
 }
 
 // End is for a step that has no process left.

@@ -92,7 +92,7 @@ var Open = sync.OnceValues(func() (*Watcher, error) {
 func (w *Watcher) Follow(namespace uint32) (end func() (*Findings, error), _ error) {
 	rows, program := w.shared.Table, w.shared.Programs[0]
 	before, err := program.Stats()
-	if err = errors.Join(err, rows.Put(namespace, &row{Owner: w.shared.Owner, Serial: rand.Uint32()})); err != nil {
+	if err = errors.Join(err, w.shared.Add(namespace, &row{Owner: w.shared.Owner, Serial: rand.Uint32()})); err != nil {
 		return nil, err
 	}
 	return func() (*Findings, error) {
