@@ -107,11 +107,9 @@ Three lines of work can go on side by side. Each owns the files in its list. Pat
 
 Done: see [Owners beside the shards](owners.md). Still open:
 
-1. An owner ends with its stream to the leader. So a failover makes every shard restate all its wants, even to cells that live on, and loses the builds' timings.
-2. A shard restates to all cells when one has a new epoch.
-3. Questions that evaluate a build, such as `steps` and `why`, still do that on the leader. Bazel's actions have their owner there too.
-4. After a move, the timeline shows a step's earlier wait in line as evaluation, and warns of lost timings only if a step was running.
-5. A leader without a cell [costs more than 40 µs a step](decoding-ahead.md#the-roofline-now), and builds that are accepted [under overload](overload.md) wait too long.
+1. An owner ends with its stream to the leader. So a failover loses the builds' timings, and makes every shard [restate all its wants](owners.md#after-a-failover), though no build waits for that.
+2. Questions that evaluate a build, such as `steps` and `why`, still do that on the leader. Bazel's actions have their owner there too.
+3. A leader without a cell [costs more than 40 µs a step](decoding-ahead.md#the-roofline-now), and builds that are accepted [under overload](overload.md) wait too long.
 
 ### B. Several cells
 

@@ -27,11 +27,20 @@ I first chose the place by the cluster's protocol, and ended all streams when th
 ## Rules that the hop needed
 
 - **An answer does not wait for the owner's copy of the ledger.** The shard already copes with that, and a follower's lag would otherwise be added to every hop. Only an empty answer waits, and for the leader's orders: it may mean that the build has a new image.
-- **After a stream to a cell is lost, the shard restates its wants,** once every cell has been heard. Until a report shows that it has that order, no cell hears that a build rests. It restates to all cells, since the owner cannot tell a repeated want from a new one.
+- **After a stream to a cell is lost, the shard restates its wants,** once every cell has been heard. Until a report shows that it has that order, no cell hears that a build rests. It restates only that cell's wants: the owner hands it a test for them.
 - **An owner asks every cell for a reply in each tick.** One to which alone a cell is silent loses its builds. Admission goes by the wait for that reply.
 - **The leader hears of statuses once in a tick,** and at once of a result, a failure, a first want or a first rest.
 
 A build that moves leaves its timings behind. Its failures stay with the leader, and the ledger has any that were lost on the way.
+
+## After a failover
+
+A new leader means new owners, and each shard states all its wants to them, though the cells may have lived on. With 2,000 builds that is millions, and takes seconds. Results that cells had kept during the election are recorded at the start of the term, just before the new owners come. Their answers were dropped, so each such build waited until that very want came up again.
+
+| option | verdict |
+| --- | --- |
+| The owner outlasts the leader | It saves the restating and the timings. But the shard must check its copy of the ledger against each new leader, while cells go on answering with entries that the copy has yet to apply. It must also end the builds whose end was told to nobody. Not built. |
+| **A cell keeps the successes of a build without an owner, and the new owner joins every build at once** | It takes a dozen lines. The restating then only finds the answers that were on their way when the stream broke. |
 
 ## What a watcher costs
 

@@ -12,6 +12,8 @@ const (
 	bytesPerStep = 1 << 10
 	// lineTicks is for how long a line must stand, so that a burst is not taken for overload.
 	lineTicks = int(2 * time.Second / TickInterval)
+	// delayTicks is the same for a delay. It leaves the time to replace a host that alone is late.
+	delayTicks = int(2 * hostPatience / TickInterval)
 )
 
 func (l *Leader) pressure(s *submission) admission.Pressure {
@@ -41,7 +43,7 @@ func (l *Leader) noteDelay() {
 	if !l.IsBusy() {
 		delay = 0
 	}
-	l.delays = append(l.delays[max(len(l.delays)-lineTicks+1, 0):], time.Duration(delay))
+	l.delays = append(l.delays[max(len(l.delays)-delayTicks+1, 0):], time.Duration(delay))
 	l.gate.NoteDelay(TickInterval, slices.Sorted(slices.Values(l.delays))[len(l.delays)/4])
 }
 

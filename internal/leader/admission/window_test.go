@@ -62,3 +62,20 @@ func TestAFewLargeBuildsShutNobodyOut(t *testing.T) {
 		t.Error(refusal.Reason)
 	}
 }
+
+func TestAPassingWaitRefusesBuildsOnlyForAsLongAgain(t *testing.T) {
+	for delay, want := range map[time.Duration]int{300 * time.Millisecond: 0, 2 * time.Second: 3} {
+		gate, refusing := NewGate(0), 0
+		for second := range 60 { // ever more builds are in flight, as in the first minute of a peak
+			for range 40 {
+				gate.Enter("")
+			}
+			if gate.NoteDelay(time.Second, delay*time.Duration(max(1-second/2, 0))); gate.window.builds > 0 {
+				refusing++
+			}
+		}
+		if refusing != want {
+			t.Errorf("after 2 s with a wait of %v, there was a window for %d s", delay, refusing)
+		}
+	}
+}
