@@ -1,6 +1,6 @@
 # More builds than the schedulers can carry
 
-**Outcome.** When work has waited 0.5 s inside busy schedulers for 3 s, admission keeps to a window of unfinished builds. An overloaded follower keeps its builds. The schedulers then go on at full speed, but accepted builds still wait far longer than the 5 s that is the aim. No quiet machine has measured this.
+**Outcome.** When work has waited 0.5 s inside busy schedulers for over 2 s, admission keeps to a window of unfinished builds. An overloaded follower keeps its builds. The schedulers then go on at full speed, but accepted builds still wait far longer than the 5 s that is the aim. No quiet machine has measured this.
 
 ## The problem
 
@@ -29,7 +29,7 @@ A flooding user first got three quarters of the window, as of other limits. But 
 
 At first a wait of 0.2 s for 1.5 s set the window, and it stayed for 30 s. On separate machines that did more harm than any overload. At 20 builds a second it was set in the first burst, at 110 builds, and 13,900 of 24,600 steps a second were carried by followers that were 60% busy. In a Day at 4 builds a second, one follower whose host took a third of its time set it, and 91 submissions were refused for up to 25 s. Both times the number in flight was still rising, which 3% a second cannot follow.
 
-Now it takes 0.5 s for 3 s, which is longer than a lagging host keeps its cell. And a window lasts only for as long again as waits have. A real overload has built up many seconds of waits by the time that the window bites, so it keeps its window. In the model that carries 0.96 of the capacity, with a longest wait of 1.9 s after the first minute.
+Now it takes 0.5 s for 2.3 s, which is longer than a lagging host keeps its cell. And a window lasts only for as long again as waits have. A real overload has built up many seconds of waits by the time that the window bites, so it keeps its window. In the model that carries 0.96 of the capacity, with a longest wait of 1.9 s after the first minute.
 
 I also tried to shrink faster the longer the wait is. At up to 4% a second the model's longest wait was 5.4 s, and at 6% it was 9.4 s. The window then falls too far, lapses in the calm that follows, and lets in another flood.
 

@@ -13,7 +13,7 @@ const (
 	// lineTicks is for how long a line must stand, so that a burst is not taken for overload.
 	lineTicks = int(2 * time.Second / TickInterval)
 	// delayTicks is the same for a delay. It leaves the time to replace a host that alone is late.
-	delayTicks = int(2 * hostPatience / TickInterval)
+	delayTicks = int(3 * time.Second / TickInterval)
 )
 
 func (l *Leader) pressure(s *submission) admission.Pressure {
