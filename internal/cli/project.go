@@ -61,7 +61,7 @@ func (w *watcher) describe(id string, failure *step.Failure) string {
 	plain.Chain = slices.DeleteFunc(slices.Clone(plain.Chain), func(name string) bool {
 		return strings.HasPrefix(name, "|")
 	})
-	plain.Message = w.project.Localise(plain.Message)
+	plain.Message = w.project.Localise(safe.Plain(plain.Message))
 	return describeFailure(id, &plain)
 }
 

@@ -9,13 +9,19 @@ import (
 	"github.com/quarrylabs/quarry/internal/git/answers"
 )
 
-// inSources matches the project's path, also as Meson spells it from the build directory. A flag may come before it.
-var inSources = regexp.MustCompile(`(?m)((?:^|[^\w./-])(?:-\w+)?|\x1b\[[\d;]*[mK])(?:` +
-	Sources + `|(?:/build/build/)?\.\./` + answers.Project + `)($|[^\w.-])`)
+// inSources matches the project's path, also as Meson spells it from the build directory. It captures what comes
+// before that, such as a flag, and the rest of a longer name.
+var inSources = regexp.MustCompile(`(?m)((?:^|[^\w./-])(?:-\w+)?)(?:` +
+	Sources + `|(?:/build/build/)?\.\./` + answers.Project + `)([\w.-]*)`)
 
 // Localise spells each path in the project as it is on this machine.
 func (p *Project) Localise(text string) string {
-	return inSources.ReplaceAllString(text, "${1}"+strings.ReplaceAll(p.Dir, "$", "$$")+"${2}")
+	return inSources.ReplaceAllStringFunc(text, func(match string) string {
+		if parts := inSources.FindStringSubmatch(match); parts[2] == "" {
+			return parts[1] + p.Dir
+		}
+		return match
+	})
 }
 
 // TestPrefix begins the name of each test's step.

@@ -122,6 +122,9 @@ func (p *Project) ForTarget(target string) ([]byte, error) {
 	if p.IsGo {
 		return gobuild.ForTarget(p.Text, OutputName(target))
 	}
+	if target == goal.BuildOutput || target == goal.AllTests { // which any translation offers
+		return p.Derive(goal.Goal{}, nil, map[string]string{target: p.Offer(target)}), nil
+	}
 	outputs := map[string]string{OutputName(target): p.Offer(goal.Result)}
 	return p.Derive(goal.Goal{Kind: goal.Target, Target: OutputName(target)}, nil, outputs), nil
 }

@@ -22,6 +22,7 @@ func TestAnyTargetIsBuiltWithNoEditOfTheRecipe(t *testing.T) {
 		"Meson": {
 			meson: `subdir('d')
 				custom_target('broken', output: 'b', command: 'false', build_by_default: true)
+				static_library('tool', 'a.c')
 				run_target('docs', command: ['sh', '-c', 'echo text >manual'])`,
 			files: names{"d/meson.build": "executable('tool', '../a.c', build_by_default: false)"},
 		},
@@ -208,4 +209,34 @@ func TestTheManualsDailyWorkRuns(t *testing.T) {
 	w.Shell("cp -r " + harness.SourcePath(t, "examples/cmake/project") + " p")
 	runBlock(t, w, "cd p; export XDG_CACHE_HOME="+w.Home()+"\n"+blocksOf(t, "docs/daily.md")[0], 0)
 	w.Shell("test -x out/install/usr/local/bin/primes; grep -q testcase junit.xml; test -s p/compile_commands.json")
+}
+
+func TestEarlierAndEditedRecipesServeDailyWork(t *testing.T) {
+	const earlier = `{"outputs": {"app": "configure^build^app"}, "steps": {"configure": {
+		"inputs": {"project": "./", "quarry": "quarry:program"}, "recipes": {"build": "generated.json"},
+		"run": ["sh", "-ec", "./quarry --watch-links; cmake -G Ninja -S project -B build; ` +
+		`./quarry ninja -C build --recipe generated.json all app"],
+		"reproducible": false, "speculate": true, "workspace": {}}}}`
+	for name, text := range map[string]string{
+		"of release 0.9": earlier,
+		"with the build in the sources": strings.NewReplacer("-B build", "-B project/b", "-C build", "-C project/b").
+			Replace(earlier),
+		"with several configurations": strings.Replace(earlier, "-G Ninja", "-G 'Ninja Multi-Config'", 1),
+		"with edges together":         strings.Replace(earlier, "all app", "all app --together app", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := suiteCase{
+				cmake: "add_library(l SHARED a.c)\nadd_executable(tool a.c)\ntarget_link_libraries(tool l)\n" +
+					"add_test(NAME a COMMAND tool)\ninstall(TARGETS tool)",
+				prepare: "git init -q",
+			}.write(t)
+			w.Write("p/build.json", strings.Replace(text, "-S project", "-S project -DCMAKE_C_FLAGS=-Wl,--no-as-needed", 1))
+			w.Quarry("run", "p/build.json^tool", "--", "3").Expect(t, 3)
+			expectTests(t, w, 0, "a")
+			w.Quarry("compdb", "p/build.json").Expect(t, 0)
+			w.Build("p/build.json^install", "-o", "out")
+			w.Build("p/build.json^build-directory", "-o", "out")
+			w.Shell("test -x out/install/usr/local/bin/tool; test -f out/build-directory/build.ninja")
+		})
+	}
 }

@@ -46,8 +46,8 @@ func pathsIn(dir string, words ...string) (paths []string) {
 }
 
 type mesonTarget struct {
-	Name, ID string
-	Filename []string
+	Name, ID, Type string
+	Filename       []string
 }
 
 // mesonTargets returns none for a directory that is not Meson's.
@@ -57,12 +57,21 @@ func mesonTargets(dir string) (targets []mesonTarget) {
 	return targets
 }
 
-// MesonTargetFiles returns the first file of each target that has a name in meson.build.
-func MesonTargetFiles(dir, name string) (files []string) {
+// MesonTargetFiles returns the first file of each target that has a name in meson.build. A program goes before its
+// library, with which it often shares that.
+func MesonTargetFiles(dir, name string) []string {
+	var programs, others []string
 	for _, target := range mesonTargets(dir) {
-		if target.Name == name && len(target.Filename) > 0 {
-			files = append(files, target.Filename[0])
+		if target.Name != name || len(target.Filename) == 0 {
+			continue
+		} else if target.Type == "executable" {
+			programs = append(programs, target.Filename[0])
+		} else {
+			others = append(others, target.Filename[0])
 		}
 	}
-	return files
+	if programs != nil {
+		return programs
+	}
+	return others
 }

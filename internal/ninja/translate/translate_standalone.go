@@ -10,15 +10,16 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // BuildOutput names the build directory among the outputs of a standalone recipe.
-const BuildOutput = "build-directory"
+const BuildOutput = goal.BuildOutput
 
 // AllTests names the output that runs the project's tests. So does offline.TestsOutput, unless a target has that name.
-const AllTests = "all-tests"
+const AllTests = goal.AllTests
 
 // A Build is what a standalone recipe is made of.
 type Build struct {

@@ -41,6 +41,12 @@ func Parse(text string) (g Goal, err error) {
 	return g, err
 }
 
+// The outputs of every translation.
+const (
+	BuildOutput = "build-directory"
+	AllTests    = "all-tests"
+)
+
 // The outputs that a goal adds to the generated recipe. No path of a manifest has a bar.
 const (
 	// Answer is a file of JSON: a Graph for Tests, or else a Layout.
