@@ -39,8 +39,11 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 		m.printChain("a slow build", a)
 	}
 	m.printMeans("builds around the median", accounts[slow:])
+	if err := m.printPhases(ctx, accounts[slow:]); err != nil {
+		return err
+	}
 	m.printMeans("slowest builds", accounts[:slow])
-	return nil
+	return m.printPhases(ctx, accounts[:slow])
 }
 
 func (m *monorepo) printChain(label string, a *account) {

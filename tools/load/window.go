@@ -86,6 +86,7 @@ func (m *monorepo) printWindow(r *round) {
 		}
 	}
 	seconds := r.window.seconds()
-	m.printf("  from %.0f s to %.0f s%s: %.0f steps a second were offered, and %.0f carried\n  %s\n", from.Seconds(),
-		from.Seconds()+seconds, m.farm.label(), float64(steps)/seconds, r.window.stepsPerSecond(), r.window.costs(builds))
+	m.printf("  from %.0f s to %.0f s (Unix times %d %d)%s: %.0f steps a second were offered, and %.0f carried\n  %s\n",
+		from.Seconds(), from.Seconds()+seconds, r.window.first.at.Unix(), r.window.last.at.Unix(), m.farm.label(),
+		float64(steps)/seconds, r.window.stepsPerSecond(), r.window.costs(builds))
 }

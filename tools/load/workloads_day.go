@@ -56,7 +56,8 @@ func (b *benchmark) fitSlots(history []fakerepo.Commit, rate float64) {
 	}
 }
 
-// runCapacity plays one history at rising rates, after a warm-up, until one is too much. The farm idles between them.
+// runCapacity plays one history at rising rates, after a warm-up, until one is far too much. The farm idles between
+// them. The capacity is the last rate before the first miss, and later rates show whether that miss was by chance.
 func runCapacity(ctx context.Context, b *benchmark) error {
 	rates, warmUp := slices.Sorted(slices.Values(b.rates)), (b.builds+9)/10
 	history := b.history(warmUp + len(rates)*b.builds)
@@ -73,7 +74,11 @@ func runCapacity(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return fmt.Errorf("warming up: %w", err)
 	}
-	verdict := fmt.Sprintf("under %g", rates[0])
+	const farTooMuch = 5
+	verdict, bound, missed := fmt.Sprintf("under %g", rates[0]), float64(carried), false
+	if b.standIns {
+		bound = carriedByStandIns
+	}
 	for i, rate := range rates {
 		b.rate = rate
 		small, err := m.playDay(ctx, history[warmUp+i*b.builds:][:b.builds])
@@ -81,8 +86,12 @@ func runCapacity(ctx context.Context, b *benchmark) error {
 			return fmt.Errorf("at %g builds/s: %w", rate, err)
 		}
 		b.printDay(small)
-		if p99 := addedWaits(small).percentile(99); p99 >= carried || b.standIns && p99 >= carriedByStandIns {
+		p99 := addedWaits(small).percentile(99)
+		if p99 >= farTooMuch*bound {
 			break
+		}
+		if missed = missed || p99 >= bound; missed {
+			continue
 		}
 		if verdict = fmt.Sprint(rate); i == len(rates)-1 {
 			verdict = "at least " + verdict

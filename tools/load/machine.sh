@@ -1,0 +1,153 @@
+#!/bin/bash
+# Runs one machine's part of a farm that is only for measuring. Give every machine the same command.
+# docs/performance.md has an example.
+#
+#   start             found a cluster, start this machine's nodes, and record its meters and profiles
+#   load WORKLOAD...  on the drivers, run a workload together
+#   report FROM TO    say how busy this machine was between two Unix times, and copy that time's profiles to $RESULTS
+#   stop              end what start began, and delete its data
+#
+# MACHINES is a file with a line "HOST ROLE [ZONE]" for each machine, and HOST is this one. The roles are scheduler,
+# non-voter, cache, builder and driver. A spare is a builder that only `start spare` starts. The first driver founds the
+# cluster, and gives its keys to whoever asks, so use a private network.
+set -euo pipefail
+
+: "${MACHINES:?}" "${HOST:?}" "${PROGRAMS:?the directory of quarry, load and faketool}"
+: "${STATE:?a directory for the data of the nodes}" "${RESULTS:?a directory for logs and profiles}"
+: "${BUILDERS:=20}"                                   # on each builder's machine, each held to one processor
+: "${SETTINGS:={\"slots\":32,\"cache_bytes\":912261120\}}" # of each builder
+: "${SLOW:=}" "${FAILING:=}"                          # builders, by name, that play a slow one and a failing one
+: "${CHECKOUTS:=/dev/shm}"                            # in memory, or the drivers' disks would be what is measured
+: "${BIND:=$HOST}"                                    # the address on which to listen
+
+quarry=$PROGRAMS/quarry
+hosts() { awk -v role="$1" '$2 == role { print $1 }' "$MACHINES"; }
+column() { awk -v host="$1" -v n="$2" '$1 == host { print $n }' "$MACHINES"; }
+members() { awk -v role="$1" '$2 == role { print $1 ":7400" ($3 ? "=" $3 : "") }' "$MACHINES" | paste -sd,; }
+place() { hosts "$1" | awk -v host="$2" '$1 == host { print NR }'; }
+role=$(column "$HOST" 2) first=$(hosts driver | sed -n 1p)
+
+# background NAME COMMAND... logs to NAME.log, and notes the process for stop.
+background() {
+	"${@:2}" >>"$STATE/$1.log" 2>&1 &
+	echo $! >"$STATE/$1.pid"
+}
+
+fetch() { curl -fs --retry 300 --retry-delay 1 --retry-all-errors "http://$first:7499/$1" -o "$STATE/${1##*/}"; }
+
+found() {
+	local farm=$STATE/farm host zone i
+	"$quarry" cluster init --dir "$farm" --builders 0 --schedulers "$(members scheduler)" --caches "$(members cache)" >/dev/null
+	{ hosts scheduler; hosts non-voter; hosts cache; } | jq -Rn '[{targets: [inputs + ":7410"]}]' >"$farm/targets.json"
+	for host in $(hosts builder) $(hosts spare); do
+		zone=$(column "$host" 3)
+		for i in $(seq "$BUILDERS"); do echo "$host-$i" ${zone:+--zone "$zone"}; done
+	done | xargs -rL1 -P"$(nproc)" "$quarry" cluster add-builder --dir "$farm" >/dev/null
+	background files python3 -m http.server 7499 --bind "$BIND" --directory "$farm"
+	export QUARRY_CONFIG=$farm/client.json
+	until "$quarry" status --json 2>/dev/null | jq -e '.leader | length > 0' >/dev/null; do sleep 1; done
+	for host in $(hosts non-voter); do
+		zone=$(column "$host" 3)
+		"$quarry" cluster add-scheduler --dir "$farm" --no-vote "non-voter-$(place non-voter "$host")" "$host:7400" ${zone:+--zone "$zone"}
+	done
+	touch "$farm/ready"
+}
+
+start_member() {
+	local name=$role-$(place "$role" "$HOST")
+	fetch "config/$name.json"
+	background node "$quarry" node "$STATE/$name.json" --listen "$BIND:7400" --monitor "$BIND:7410" --pprof "$profiles"
+}
+
+start_builders() {
+	local i name slack cores
+	mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+	fetch ready
+	for i in $(seq "$BUILDERS"); do
+		name=$HOST-$i slack=0
+		fetch "config/$name.json"
+		jq ". + $SETTINGS" "$STATE/$name.json" >"$STATE/node-$i.json"
+		case $name in "$SLOW") slack=500000 ;; "$FAILING") slack=400000 ;; esac # see internal/fakerepo/toolchain
+		background "node-$i" bash -c 'echo $0 >/proc/$$/timerslack_ns; exec "$@"' "$slack" \
+			taskset -c "${cores[(i - 1) % ${#cores[@]}]}" "$quarry" node "$STATE/node-$i.json" \
+			--monitor "$BIND:$((7409 + i))" --pprof "${profiles%:*}:$((${profiles#*:} + i - 1))"
+	done
+}
+
+# Each line has the time, the processors' ticks, the disks' writes and sectors, and the bytes received and sent.
+record_meters() {
+	while sleep 2; do
+		awk -v now="$EPOCHSECONDS" '
+			$1 == "cpu" { cpu = $2 + $3 + $4 + $7 + $8 " " $5 + $6 " " $9 }
+			FILENAME ~ /diskstats/ && $3 ~ /^(vd[a-z]|sd[a-z]|nvme[0-9]+n1)$/ { writes += $8; sectors += $10 }
+			FILENAME ~ /net/ && $1 ~ /^e/ { received += $2; sent += $10 }
+			END { printf "%s %s %.0f %.0f %.0f %.0f\n", now, cpu, writes, sectors, received, sent }' \
+			/proc/stat /proc/diskstats /proc/net/dev
+	done
+}
+
+record_profiles() {
+	while :; do
+		curl -fs "http://$HOST:7410/metrics" -o "$STATE/$EPOCHSECONDS.metrics" || :
+		curl -fs "http://$profiles/debug/pprof/profile?seconds=15" -o "$STATE/$EPOCHSECONDS.pprof" || sleep 1
+	done
+}
+
+profiles=127.0.0.1:$((7600 + $(grep -n "^$HOST " "$MACHINES" | cut -d: -f1) % 50 * 100)) # apart, for a rehearsal on one machine
+
+case ${1:?start, load, report or stop} in
+start)
+	[[ $role != spare || ${2:-} == spare ]] || exit 0
+	mkdir -p "$STATE" "$RESULTS"
+	ulimit -n 1048576 2>/dev/null || :
+	background meters record_meters
+	case $role in
+	scheduler | non-voter | cache) start_member ;;
+	builder | spare) start_builders ;;
+	driver)
+		[[ $HOST != "$first" ]] || found
+		for file in ready client.json authority.json targets.json; do fetch "$file"; done
+		exit
+		;;
+	*) exit ;;
+	esac
+	background profiles record_profiles
+	;;
+load)
+	[[ $role == driver ]] || exit 0
+	ulimit -n 1048576 2>/dev/null || :
+	count=$(hosts driver | wc -l) together=()
+	((count == 1)) || together=(--drivers "$first:7500" --members "$count" --member $(($(place driver "$HOST") - 1)))
+	QUARRY_CONFIG=$STATE/client.json exec "$PROGRAMS/load" "${@:2}" --quarry "$quarry" --tool "$PROGRAMS/faketool" \
+		--dir "$CHECKOUTS" --targets "$STATE/targets.json" "${together[@]}"
+	;;
+report)
+	[[ -f $STATE/meters.log ]] || exit 0
+	awk -v from="${2:?}" -v to="${3:?}" -v who="$role" '
+		$1 >= from && $1 <= to {
+			for (i = 1; i <= NF; i++) { if (!seen) first[i] = $i; grown[i] = $i - first[i]; step[i] = $i - last[i]; last[i] = $i }
+			if (seen++ && (share = 1 - step[3] / (step[2] + step[3] + step[4])) > peak) peak = share
+		}
+		END {
+			if (seen < 2) exit
+			ticks = (grown[2] + grown[3] + grown[4]) / 100
+			printf "%s: %.0f%% busy, %.0f%% stolen, %.0f%% for both at the peak; a second: %.0f writes of %.0f MiB, %.0f MiB in, %.0f out\n",
+				who, grown[2] / ticks, grown[4] / ticks, 100 * peak, grown[5] / grown[1], grown[6] / 2048 / grown[1],
+				grown[7] / 2^20 / grown[1], grown[8] / 2^20 / grown[1]
+		}' "$STATE/meters.log"
+	for file in "$STATE"/*.pprof "$STATE"/*.metrics; do
+		name=${file##*/}
+		[[ ! -s $file ]] || ((${name%.*} < $2 || ${name%.*} > $3)) || cp "$file" "$RESULTS/$role-$name"
+	done
+	;;
+stop)
+	for file in "$STATE"/*.pid; do
+		[[ ! -f $file ]] || { kill -KILL "$(<"$file")" && tail --pid="$(<"$file")" -s 0.1 -f /dev/null; } 2>/dev/null || :
+	done
+	rm -rf "$STATE"
+	;;
+*)
+	echo "unknown command $1" >&2
+	exit 2
+	;;
+esac
