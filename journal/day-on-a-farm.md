@@ -144,3 +144,8 @@ The negative figure means that another build started that compile before the lat
 - Let a step start on inputs that are stored but not yet recorded. That would save up to 0.12 s, and must keep promise 3.
 - The guess from git's index could save about 0.1 s of the 1.32. It was not built, since it needs provisional builds in the leader, and the hops did not call for it first.
 - Find out why 61 builders called their link to the cache slow, and why a run can still wait a second for its files.
+
+## The question for the fifth run
+
+Since then a generator is kept off starved builders, and void runs have new rules. `load` now divides each hop into the timeline's phases.
+**Does Day pass its gates, and which queue or round trip makes up each hop?** One machine has no round trips, capped disks or cold builders, so it is the farm of 600 cores again, with a new seed.

@@ -25,6 +25,7 @@ hosts() { awk -v role="$1" '$2 == role { print $1 }' "$MACHINES"; }
 column() { awk -v host="$1" -v n="$2" '$1 == host { print $n }' "$MACHINES"; }
 members() { awk -v role="$1" '$2 == role { print $1 ":7400" ($3 ? "=" $3 : "") }' "$MACHINES" | paste -sd,; }
 place() { hosts "$1" | awk -v host="$2" '$1 == host { print NR }'; }
+name_of() { echo "$(column "$1" 2)-$(place "$(column "$1" 2)" "$1")"; } # such as cache-2; builders add a number
 role=$(column "$HOST" 2) first=$(hosts driver | sed -n 1p)
 
 # background NAME COMMAND... logs to NAME.log, and notes the process for stop.
@@ -36,25 +37,26 @@ background() {
 fetch() { curl -fs --retry 300 --retry-delay 1 --retry-all-errors "http://$first:7499/$1" -o "$STATE/${1##*/}"; }
 
 found() {
-	local farm=$STATE/farm host zone i
+	local farm=$STATE/farm host name zone i
 	"$quarry" cluster init --dir "$farm" --builders 0 --schedulers "$(members scheduler)" --caches "$(members cache)" >/dev/null
 	{ hosts scheduler; hosts non-voter; hosts cache; } | jq -Rn '[{targets: [inputs + ":7410"]}]' >"$farm/targets.json"
 	for host in $(hosts builder) $(hosts spare); do
-		zone=$(column "$host" 3)
-		for i in $(seq "$BUILDERS"); do echo "$host-$i" ${zone:+--zone "$zone"}; done
+		zone=$(column "$host" 3) name=$(name_of "$host")
+		for i in $(seq "$BUILDERS"); do echo "$name-$i" ${zone:+--zone "$zone"}; done
 	done | xargs -rL1 -P"$(nproc)" "$quarry" cluster add-builder --dir "$farm" >/dev/null
 	background files python3 -m http.server 7499 --bind "$BIND" --directory "$farm"
 	export QUARRY_CONFIG=$farm/client.json
 	until "$quarry" status --json 2>/dev/null | jq -e '.leader | length > 0' >/dev/null; do sleep 1; done
 	for host in $(hosts non-voter); do
 		zone=$(column "$host" 3)
-		"$quarry" cluster add-scheduler --dir "$farm" --no-vote "non-voter-$(place non-voter "$host")" "$host:7400" ${zone:+--zone "$zone"}
+		"$quarry" cluster add-scheduler --dir "$farm" --no-vote "$(name_of "$host")" "$host:7400" ${zone:+--zone "$zone"}
 	done
 	touch "$farm/ready"
 }
 
 start_member() {
-	local name=$role-$(place "$role" "$HOST")
+	local name
+	name=$(name_of "$HOST")
 	fetch "config/$name.json"
 	background node "$quarry" node "$STATE/$name.json" --listen "$BIND:7400" --monitor "$BIND:7410" --pprof "$profiles"
 }
@@ -64,7 +66,7 @@ start_builders() {
 	mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 	fetch ready
 	for i in $(seq "$BUILDERS"); do
-		name=$HOST-$i slack=0
+		name=$(name_of "$HOST")-$i slack=0
 		fetch "config/$name.json"
 		jq ". + $SETTINGS" "$STATE/$name.json" >"$STATE/node-$i.json"
 		case $name in "$SLOW") slack=500000 ;; "$FAILING") slack=400000 ;; esac # see internal/fakerepo/toolchain
