@@ -65,25 +65,33 @@ func (r *Repo) History(count, lag int) []Commit { return r.HistoryOfPart(count, 
 // HistoryOfPart is History for a repository that stands for a part, from 0 to 1, of a larger one. It gets that part
 // of the edits, but every edit of the core, and every commit is still distinct.
 func (r *Repo) HistoryOfPart(count, lag int, part float64) []Commit {
+	commits, _ := r.HistoryAndTrunk(count, lag, part)
+	return commits
+}
+
+// HistoryAndTrunk is HistoryOfPart, and also returns what the trunk is once each commit has landed.
+func (r *Repo) HistoryAndTrunk(count, lag int, part float64) (commits, trunks []Commit) {
 	random, landing := rand.New(rand.NewPCG(r.Seed, 2)), rand.New(rand.NewPCG(r.Seed, 7))
-	commits, changes := make([]Commit, count), make([][]Edit, count)
-	var trunk Commit
+	commits, trunks = make([]Commit, count), make([]Commit, count)
+	var base, trunk Commit
 	for i := range commits {
 		if i >= lag {
-			trunk = trunk.With(changes[i-lag]...)
+			base = trunks[i-lag]
 		}
+		var change []Edit
 		edits, here := r.Change(random, i, uint32(i+1)), landing.Float64() < part
 		for _, edit := range edits {
 			if len(edits) > scatteredEdits {
 				here = landing.Float64() < part
 			}
 			if kind := r.Files[edit.File].Kind; here || kind == CoreHeader || kind == RevisionFile {
-				changes[i] = append(changes[i], edit)
+				change = append(change, edit)
 			}
 		}
-		commits[i] = trunk.With(changes[i]...)
+		trunk = trunk.With(change...)
+		commits[i], trunks[i] = base.With(change...), trunk
 	}
-	return commits
+	return commits, trunks
 }
 
 // Change returns the edits of the ith change of a series with History's mix.

@@ -45,6 +45,9 @@ func (m *monorepo) runClient(ctx context.Context, j *job, checkout *fakerepo.Che
 	if j.user != "" {
 		flags = append(flags, "--user", j.user)
 	}
+	if j.batch {
+		flags = append(flags, "--priority", "batch")
+	}
 	if client.Terminal = j.watch == atTerminal; j.watch != byEvents {
 		return m.build(ctx, client, checkout.Recipe(), flags...)
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +42,6 @@ func runHardDay(ctx context.Context, b *benchmark) error {
 	engineers := b.watchAs(b.arrivals(history), atTerminal)
 	ci, peaks := m.bursts(engineers, b.builds-len(engineers))
 	jobs := slices.Concat(b.watchAs(ci, byEvents), engineers)
-	byDue := func(a, b *job) int { return cmp.Compare(a.due, b.due) }
 	length := slices.MaxFunc(jobs, byDue).due
 	jobs[len(jobs)-1].due = length // the last build has all its steps checked, so it must not be superseded
 	slices.SortStableFunc(jobs, byDue)
@@ -81,7 +79,7 @@ func (m *monorepo) bursts(engineers []*job, count int) (jobs []*job, peaks []tim
 	}
 	revision := func() uint32 { return uint32(len(engineers) + len(jobs) + 1) }
 	push := func(commit fakerepo.Commit, branch int) *job {
-		j := &job{commit: commit, flags: []string{"--priority", "batch", "--supersede", fmt.Sprint("branch-", branch)}}
+		j := &job{commit: commit, batch: true, flags: []string{"--supersede", fmt.Sprint("branch-", branch)}}
 		if jobs = append(jobs, j); m.users > 0 {
 			j.user = "ci"
 		}
@@ -171,7 +169,7 @@ func (m *monorepo) judgeHardDay(ctx context.Context, engineers []*job, h *hardsh
 // It passes over the builds that are well within any target as they are.
 func (m *monorepo) allowForReruns(ctx context.Context, jobs []*job, losses []time.Duration) error {
 	const harmless = 500 * time.Millisecond
-	paths := map[int]time.Duration{}
+	paths, planned := map[int]time.Duration{}, m.oracle.Steps()
 	for _, j := range m.drivers.share(jobs) {
 		if j.added() < harmless {
 			continue
@@ -182,9 +180,11 @@ func (m *monorepo) allowForReruns(ctx context.Context, jobs []*job, losses []tim
 		}
 		runs, ran := map[string]oracle.Run{}, 0
 		for _, step := range steps {
-			runs[step.Name] = oracle.Run{Started: step.Started.Sub(j.start), Recorded: step.Recorded.Sub(j.start),
-				FailedBefore: max(step.Attempts-1, 0)}
-			if step.How == "ran" {
+			run := oracle.Run{Started: step.Started.Sub(j.start), Recorded: step.Recorded.Sub(j.start)}
+			if own := planned[step.Name]; own != nil && own.Flaky { // the failing builder's attempts take no time
+				run.FailedBefore = max(step.Attempts-1, 0)
+			}
+			if runs[step.Name] = run; step.How == "ran" {
 				ran++
 			}
 		}

@@ -54,7 +54,7 @@ func (b *benchmark) planHardships(ctx context.Context) (*hardships, error) {
 	return h, nil
 }
 
-// prepare sets the times of the faults in arrivals of some length, chooses their victims, and makes a builder slow.
+// prepare sets the times of the faults in arrivals of some length, chooses their victims, and spoils two builders.
 func (h *hardships) prepare(ctx context.Context, length time.Duration, peaks []time.Duration) error {
 	h.takeAt = length / 4
 	h.zoneAt = max(h.takeAt, min(length, slices.MinFunc(peaks, func(a, b time.Duration) int {
@@ -62,15 +62,19 @@ func (h *hardships) prepare(ctx context.Context, length time.Duration, peaks []t
 	})))
 	h.printf("builds arrive for %.1f s; a fifth of the builders go at %.1f s, and a zone at %.1f s\n",
 		length.Seconds(), h.takeAt.Seconds(), h.zoneAt.Seconds())
-	if h.farm.startedIn == 0 {
+	if h.member > 0 {
 		return nil
+	} else if h.farm.startedIn == 0 {
+		return h.gateFailing(ctx)
 	}
-	var slow *localNode
+	var slow, failing *localNode
 	for i, node := range h.farm.nodes {
 		switch {
-		case node.Role != "builder" || node.Zone == h.zone: // so that the slow one and the cold ones stay to the end
+		case node.Role != "builder" || node.Zone == h.zone: // so that the spoiled and the cold ones stay to the end
 		case slow == nil:
 			slow = &h.farm.nodes[i]
+		case failing == nil:
+			failing = &h.farm.nodes[i]
 		case len(h.taken) < h.farm.builders/5:
 			replacement, err := h.prepareReplacement(ctx, node)
 			if err != nil {
@@ -82,7 +86,10 @@ func (h *hardships) prepare(ctx context.Context, length time.Duration, peaks []t
 	if err := h.slowDown(ctx, slow); err != nil {
 		return err
 	}
-	return h.gateSlow(ctx, slow.Name)
+	if err := h.makeFailing(ctx, failing); err != nil {
+		return err
+	}
+	return errors.Join(h.gateSlow(ctx, slow.Name), h.gateFailing(ctx))
 }
 
 // losses are the times at which running steps are lost.

@@ -4,12 +4,14 @@
 #
 #   start             found a cluster, start this machine's nodes, and record its meters and profiles
 #   load WORKLOAD...  on the drivers, run a workload together
+#   restart           start this machine's builders again with their data, for other SETTINGS, SLOW or FAILING
+#   replace SIGNAL    send this machine's builders KILL, or TERM and 30 s later KILL, and start cold ones; only once
 #   report FROM TO    say how busy this machine was between two Unix times, and copy that time's profiles to $RESULTS
 #   stop              end what start began, and delete its data
 #
 # MACHINES is a file with a line "HOST ROLE [ZONE]" for each machine, and HOST is this one. The roles are scheduler,
-# non-voter, cache, builder and driver. A spare is a builder that only `start spare` starts. The first driver founds the
-# cluster, and gives its keys to whoever asks, so use a private network.
+# non-voter, cache, builder and driver. The first driver founds the cluster, and gives its keys to whoever asks,
+# so use a private network. The machines need curl, jq and python3.
 set -euo pipefail
 
 : "${MACHINES:?}" "${HOST:?}" "${PROGRAMS:?the directory of quarry, load and faketool}"
@@ -40,9 +42,9 @@ found() {
 	local farm=$STATE/farm host name zone i
 	"$quarry" cluster init --dir "$farm" --builders 0 --schedulers "$(members scheduler)" --caches "$(members cache)" >/dev/null
 	{ hosts scheduler; hosts non-voter; hosts cache; } | jq -Rn '[{targets: [inputs + ":7410"]}]' >"$farm/targets.json"
-	for host in $(hosts builder) $(hosts spare); do
+	for host in $(hosts builder); do
 		zone=$(column "$host" 3) name=$(name_of "$host")
-		for i in $(seq "$BUILDERS"); do echo "$name-$i" ${zone:+--zone "$zone"}; done
+		for i in $(seq $((2 * BUILDERS))); do echo "$name-$i" ${zone:+--zone "$zone"}; done
 	done | xargs -rL1 -P"$(nproc)" "$quarry" cluster add-builder --dir "$farm" >/dev/null
 	background files python3 -m http.server 7499 --bind "$BIND" --directory "$farm"
 	export QUARRY_CONFIG=$farm/client.json
@@ -58,54 +60,63 @@ start_member() {
 	local name
 	name=$(name_of "$HOST")
 	fetch "config/$name.json"
-	background node "$quarry" node "$STATE/$name.json" --listen "$BIND:7400" --monitor "$BIND:7410" --pprof "$profiles"
+	background node "$quarry" node "$STATE/$name.json" --listen "$BIND:7400" --monitor "$BIND:7410" --pprof "$loopback:7600"
 }
 
+# start_builders AFTER starts those that follow that number.
 start_builders() {
 	local i name slack cores
 	mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 	fetch ready
-	for i in $(seq "$BUILDERS"); do
+	for i in $(seq $(($1 + 1)) $(($1 + BUILDERS))); do
 		name=$(name_of "$HOST")-$i slack=0
 		fetch "config/$name.json"
 		jq ". + $SETTINGS" "$STATE/$name.json" >"$STATE/node-$i.json"
-		case $name in "$SLOW") slack=500000 ;; "$FAILING") slack=400000 ;; esac # see internal/fakerepo/toolchain
+		case $name in "$SLOW") slack=500000 ;; "$FAILING") slack=50001 ;; esac # see internal/fakerepo/toolchain
 		background "node-$i" bash -c 'echo $0 >/proc/$$/timerslack_ns; exec "$@"' "$slack" \
 			taskset -c "${cores[(i - 1) % ${#cores[@]}]}" "$quarry" node "$STATE/node-$i.json" \
-			--monitor "$BIND:$((7409 + i))" --pprof "${profiles%:*}:$((${profiles#*:} + i - 1))"
+			--monitor "$BIND:$((7409 + i))" --pprof "$loopback:$((7599 + i))"
 	done
 }
 
-# Each line has the time, the processors' ticks, the disks' writes and sectors, and the bytes received and sent.
+# Each line has the time, the processors' busy, idle and stolen ticks, and the disks' writes and sectors.
 record_meters() {
 	while sleep 2; do
 		awk -v now="$EPOCHSECONDS" '
 			$1 == "cpu" { cpu = $2 + $3 + $4 + $7 + $8 " " $5 + $6 " " $9 }
 			FILENAME ~ /diskstats/ && $3 ~ /^(vd[a-z]|sd[a-z]|nvme[0-9]+n1)$/ { writes += $8; sectors += $10 }
-			FILENAME ~ /net/ && $1 ~ /^e/ { received += $2; sent += $10 }
-			END { printf "%s %s %.0f %.0f %.0f %.0f\n", now, cpu, writes, sectors, received, sent }' \
-			/proc/stat /proc/diskstats /proc/net/dev
+			END { printf "%s %s %.0f %.0f\n", now, cpu, writes, sectors }' /proc/stat /proc/diskstats
 	done
 }
 
 record_profiles() {
 	while :; do
 		curl -fs "http://$HOST:7410/metrics" -o "$STATE/$EPOCHSECONDS.metrics" || :
-		curl -fs "http://$profiles/debug/pprof/profile?seconds=15" -o "$STATE/$EPOCHSECONDS.pprof" || sleep 1
+		curl -fs "http://$loopback:7600/debug/pprof/profile?seconds=15" -o "$STATE/$EPOCHSECONDS.pprof" || sleep 1
 	done
 }
 
-profiles=127.0.0.1:$((7600 + $(grep -n "^$HOST " "$MACHINES" | cut -d: -f1) % 50 * 100)) # apart, for a rehearsal on one machine
+# end PIDFILE... kills the processes, and waits for them.
+end() {
+	local file pid
+	for file; do
+		[[ -f $file ]] || continue
+		pid=$(<"$file")
+		rm "$file"
+		kill -KILL "$pid" 2>/dev/null && tail --pid="$pid" -s 0.1 -f /dev/null || :
+	done
+}
 
-case ${1:?start, load, report or stop} in
+loopback=127.0.0.1
+[[ $HOST != 127.* ]] || loopback=$HOST # a rehearsal on one machine
+
+case ${1:?start, load, restart, replace, report or stop} in
 start)
-	[[ $role != spare || ${2:-} == spare ]] || exit 0
 	mkdir -p "$STATE" "$RESULTS"
-	ulimit -n 1048576 2>/dev/null || :
 	background meters record_meters
 	case $role in
 	scheduler | non-voter | cache) start_member ;;
-	builder | spare) start_builders ;;
+	builder) start_builders 0 ;;
 	driver)
 		[[ $HOST != "$first" ]] || found
 		for file in ready client.json authority.json targets.json; do fetch "$file"; done
@@ -117,11 +128,22 @@ start)
 	;;
 load)
 	[[ $role == driver ]] || exit 0
-	ulimit -n 1048576 2>/dev/null || :
 	count=$(hosts driver | wc -l) together=()
 	((count == 1)) || together=(--drivers "$first:7500" --members "$count" --member $(($(place driver "$HOST") - 1)))
 	QUARRY_CONFIG=$STATE/client.json exec "$PROGRAMS/load" "${@:2}" --quarry "$quarry" --tool "$PROGRAMS/faketool" \
 		--dir "$CHECKOUTS" --targets "$STATE/targets.json" "${together[@]}"
+	;;
+restart)
+	[[ $role == builder ]] || exit 0
+	end "$STATE"/node-*.pid
+	start_builders 0
+	;;
+replace)
+	[[ $role == builder ]] || exit 0
+	old=("$STATE"/node-*.pid)
+	cat "${old[@]}" | xargs kill -s "${2:?KILL or TERM}"
+	background notice eval 'sleep 30; end "${old[@]}"'
+	start_builders "$BUILDERS"
 	;;
 report)
 	[[ -f $STATE/meters.log ]] || exit 0
@@ -133,9 +155,8 @@ report)
 		END {
 			if (seen < 2) exit
 			ticks = (grown[2] + grown[3] + grown[4]) / 100
-			printf "%s: %.0f%% busy, %.0f%% stolen, %.0f%% for both at the peak; a second: %.0f writes of %.0f MiB, %.0f MiB in, %.0f out\n",
-				who, grown[2] / ticks, grown[4] / ticks, 100 * peak, grown[5] / grown[1], grown[6] / 2048 / grown[1],
-				grown[7] / 2^20 / grown[1], grown[8] / 2^20 / grown[1]
+			printf "%s: %.0f%% busy, %.0f%% stolen, %.0f%% for both at the peak; a second: %.0f writes of %.0f MiB\n",
+				who, grown[2] / ticks, grown[4] / ticks, 100 * peak, grown[5] / grown[1], grown[6] / 2048 / grown[1]
 		}' "$STATE/meters.log"
 	for file in "$STATE"/*.pprof "$STATE"/*.metrics; do
 		name=${file##*/}
@@ -143,9 +164,7 @@ report)
 	done
 	;;
 stop)
-	for file in "$STATE"/*.pid; do
-		[[ ! -f $file ]] || { kill -KILL "$(<"$file")" && tail --pid="$(<"$file")" -s 0.1 -f /dev/null; } 2>/dev/null || :
-	done
+	end "$STATE"/*.pid
 	rm -rf "$STATE"
 	;;
 *)

@@ -90,8 +90,18 @@ func (f *farm) start(node *localNode) error {
 	return nil
 }
 
-// slowDown starts an idle builder again as one on which fake steps take ten times as long, and waits until it is ready.
+// slowDown makes an idle builder one on which fake steps take ten times as long.
 func (b *benchmark) slowDown(ctx context.Context, builder *localNode) error {
+	return b.spoil(ctx, builder, toolchain.SlowSlack, fmt.Sprintf("is now %d times slower", toolchain.SlowFactor))
+}
+
+// makeFailing makes an idle builder one that fails every fake test.
+func (b *benchmark) makeFailing(ctx context.Context, builder *localNode) error {
+	return b.spoil(ctx, builder, toolchain.FailingSlack, "now fails every test")
+}
+
+// spoil starts a builder again with a timer slack that the toolchain heeds, and waits until it is ready.
+func (b *benchmark) spoil(ctx context.Context, builder *localNode, slack uintptr, effect string) error {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	builder.signal(syscall.SIGTERM)
@@ -100,13 +110,13 @@ func (b *benchmark) slowDown(ctx context.Context, builder *localNode) error {
 	}
 	runtime.LockOSThread() // a child has the slack of the thread that made it
 	setSlack := func(slack uintptr) error { return unix.Prctl(unix.PR_SET_TIMERSLACK, slack, 0, 0, 0) }
-	err := errors.Join(setSlack(toolchain.SlowSlack), b.farm.start(builder), setSlack(0))
+	err := errors.Join(setSlack(slack), b.farm.start(builder), setSlack(0))
 	runtime.UnlockOSThread()
 	for err == nil && get(ctx, "http://"+builder.Monitor+"/ready") != nil {
 		err = sleep(ctx, 50*time.Millisecond)
 	}
 	if err == nil {
-		b.printf("%s is now %d times slower\n", builder.Name, toolchain.SlowFactor)
+		b.printf("%s %s\n", builder.Name, effect)
 	}
 	return err
 }

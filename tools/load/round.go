@@ -26,6 +26,7 @@ type job struct {
 	commit fakerepo.Commit
 	user   string
 	flags  []string
+	batch  bool // its priority
 	watch  watch
 	rival  *job          // the other build of its --supersede group
 	due    time.Duration // after the start of the round
@@ -40,6 +41,8 @@ type job struct {
 
 func (j *job) wait() time.Duration  { return j.build.End.Sub(j.start) }
 func (j *job) added() time.Duration { return j.wait() - j.forecast.CriticalPath }
+
+func byDue(a, b *job) int { return cmp.Compare(a.due, b.due) }
 
 // superseded reports whether the job was rightly cancelled. Whichever of two rivals is accepted last goes on.
 func (j *job) superseded() bool {

@@ -107,7 +107,7 @@ func (m *monorepo) prepareStandIns(ctx context.Context, jobs []*job) (submit fun
 				defer cancel(nil)
 				defer time.AfterFunc(m.timeout, func() { cancel(context.DeadlineExceeded) }).Stop()
 				j.build, j.err = standin.Build(ctx, m.farm.standIns.client, standin.Request{
-					Recipe: m.repo.TopRecipe(), Sources: stored[i].Sources, User: j.user,
+					Recipe: m.repo.TopRecipe(), Sources: stored[i].Sources, User: j.user, Batch: j.batch,
 					Events: j.watch == byEvents, Progress: j.watch == atTerminal, NoRetry: j.givesUp,
 				})
 			})

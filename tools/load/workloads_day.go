@@ -127,12 +127,18 @@ func (b *benchmark) newDay(ctx context.Context) (*monorepo, error) {
 
 // playDay submits commits at the benchmark's rate, and returns the small builds.
 func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) ([]*job, error) {
-	r, err := m.measure(ctx, m.watchAs(m.arrivals(commits), byEvents, atTerminal), m.checkouts)
-	if err != nil {
+	return m.playBeside(ctx, m.watchAs(m.arrivals(commits), byEvents, atTerminal), nil)
+}
+
+// playBeside is playDay for jobs that share the farm with others, whose waits do not count.
+func (m *monorepo) playBeside(ctx context.Context, jobs, others []*job) ([]*job, error) {
+	all := slices.Concat(jobs, others)
+	slices.SortStableFunc(all, byDue)
+	if _, err := m.measure(ctx, all, m.checkouts); err != nil {
 		return nil, err
 	}
 	var small, alone, large []*job
-	for _, j := range r.jobs {
+	for _, j := range jobs {
 		if len(j.forecast.New) <= smallBuild {
 			small = append(small, j)
 		}

@@ -29,6 +29,9 @@ func Run(dir string, args []string) error {
 	if err != nil {
 		return err
 	}
+	if plan.Verb(args[0]) == plan.Test && timerSlack() == FailingSlack {
+		return ErrFailing
+	}
 	release, err := hold(step.Memory)
 	if err != nil {
 		return err

@@ -8,11 +8,21 @@ import (
 
 // A fake step sleeps, so slow processors would not slow it, and its command and files are the same on all builders.
 // What it does inherit from its builder is the kernel's timer slack. So a builder that is started with SlowSlack,
-// in nanoseconds, plays one that is SlowFactor times slower. See journal/hard-day.md.
+// in nanoseconds, plays one that is SlowFactor times slower. One with FailingSlack fails every test at once.
+// See journal/hard-day.md.
 const (
-	SlowSlack  = 500_000
-	SlowFactor = 10
+	SlowSlack    = 500_000
+	SlowFactor   = 10
+	FailingSlack = 50_001
 )
+
+// ErrFailing is what each test says on such a builder.
+var ErrFailing = errors.New("this builder fails every test")
+
+func timerSlack() uintptr {
+	slack, _, _ := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_TIMERSLACK, 0, 0)
+	return slack
+}
 
 // flakeOneIn is rare enough that ten attempts all fail once in ten million steps.
 const flakeOneIn = 5
@@ -21,7 +31,7 @@ var errFlake = errors.New("this test is flaky, and failed by chance")
 
 // sleepOut returns when a step that began at start has lasted as long as it does on this builder.
 func sleepOut(start time.Time, duration time.Duration) {
-	if slack, _, _ := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_TIMERSLACK, 0, 0); slack == SlowSlack {
+	if timerSlack() == SlowSlack {
 		duration *= SlowFactor
 	}
 	time.Sleep(duration - time.Since(start))

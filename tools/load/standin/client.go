@@ -24,7 +24,7 @@ type Request struct {
 	User    string
 	// Events stands for --key and --events, and Progress for a terminal.
 	Events, Progress bool
-	NoRetry          bool
+	Batch, NoRetry   bool
 }
 
 // Build makes the calls that the command would, on connections of its own. It has nothing to hash, and uploads only
@@ -51,6 +51,9 @@ func Build(ctx context.Context, config *cluster.ClientConfig, request Request) (
 		return build, err
 	}
 	options := client.Options{User: request.User, Waits: true, NoRetry: request.NoRetry, Uploaded: func() { lap("upload") }}
+	if request.Batch {
+		options.Priority = wire.Priority_PRIORITY_BATCH
+	}
 	var listener client.Listener
 	if request.Events {
 		options.Key, options.Final = rand.Text(), true
