@@ -62,9 +62,10 @@ func (h *hardships) prepare(ctx context.Context, length time.Duration, peaks []t
 	})))
 	h.printf("builds arrive for %.1f s; a fifth of the builders go at %.1f s, and a zone at %.1f s\n",
 		length.Seconds(), h.takeAt.Seconds(), h.zoneAt.Seconds())
-	if h.member > 0 {
-		return nil
-	} else if h.farm.startedIn == 0 {
+	if h.farm.startedIn == 0 {
+		if err := h.awaitSignal(ctx, "start a slow builder and a failing one, and send"); err != nil || h.member > 0 {
+			return err
+		}
 		return h.gateFailing(ctx)
 	}
 	var slow, failing *localNode

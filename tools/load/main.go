@@ -214,7 +214,8 @@ func (s *shape) addFlags(flags *pflag.FlagSet, workload string) {
 		flags.IntVar(&s.member, "member", 0, "which of them this is, from 0")
 		// Lets faults from outside be timed. Off, since the run then waits. Turn it on for a hard day on separate
 		// machines. Unmeasured; see journal/hard-day.md.
-		flags.BoolVar(&s.hold, "hold", false, "once all is ready, wait for SIGUSR1 to member 0")
+		flags.BoolVar(&s.hold, "hold", false,
+			"wait for SIGUSR1 to member 0 before the builds, and before a hard day looks for its failing builder")
 		flags.StringVar(&s.targetsFile, "targets", "", "targets.json of the QUARRY_CONFIG cluster, for its nodes' metrics")
 		flags.StringVar(&s.timeline, "timeline", "", "write each build's times to this CSV file")
 	}

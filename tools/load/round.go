@@ -82,8 +82,8 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	r := &round{jobs: jobs, faults: faults, disturbed: m.disturbed, speculate: m.speculate}
 	before := m.farm.usage()
 	r.executions, err = m.farm.countExecutions(ctx, func() error {
-		if m.hold && len(jobs) > 1 {
-			if err := m.awaitSignal(ctx); err != nil {
+		if len(jobs) > 1 {
+			if err := m.awaitSignal(ctx, "the builds begin at"); err != nil {
 				return err
 			}
 		}
@@ -161,14 +161,14 @@ func (m *monorepo) prepare(ctx context.Context, jobs []*job, checkouts int) (sub
 	return func() error { return m.submit(ctx, own, pool) }, err
 }
 
-// awaitSignal has the first driver wait for SIGUSR1, once all are ready.
-func (m *monorepo) awaitSignal(ctx context.Context) error {
-	if err := m.drivers.meet(ctx); err != nil || m.member > 0 {
+// awaitSignal has the first driver wait for SIGUSR1, once all are ready, if --hold was given.
+func (b *benchmark) awaitSignal(ctx context.Context, prompt string) error {
+	if err := b.drivers.meet(ctx); err != nil || b.member > 0 || !b.hold {
 		return err
 	}
 	signalled, stop := signal.NotifyContext(ctx, unix.SIGUSR1)
 	defer stop()
-	m.printf("ready: the builds begin at SIGUSR1 to process %d\n", os.Getpid())
+	b.printf("ready: %s SIGUSR1 to process %d\n", prompt, os.Getpid())
 	<-signalled.Done()
 	return ctx.Err()
 }
