@@ -8,3 +8,31 @@
 The same machines also compare one cell with several, and 10,000 stand-ins with 1,000 at 25 builds a second.
 
 The smallest farm for that has ten schedulers of 8 cores, six cache nodes of 4, and twelve drivers of 8, which is 200 cores. The drivers must not be what is full at 72 builds a second.
+
+## The first runs, at b1087555
+
+Voters were always three. The disks of schedulers and cache nodes had a cloud's limits, a round trip took 2 ms, and the hosts took 0 to 30% of the schedulers' processors. Each row is one run of `stand-in-capacity`, with durations × 0.1. Every output was right, and no step ran twice.
+
+| schedulers; cells | builds a second | steps a second offered; carried | added p50; p99, s | cores of each follower |
+| --- | --- | --- | --- | --- |
+| 5; 6 | 20 | 24,600; 13,900 | 80; 134 | 3.7 to 4.6 |
+| 10; by itself | 10 | 12,900; 14,700 | 0.98; 2.62 | 2.3 to 3.7 |
+| 10; by itself | 15 | 18,800; 15,200 | 2.91; 9.77 | 3.1 to 4.9 |
+| 5; 1 | 7 | | 0.34; 1.15 | 1.1 to 1.8 |
+| 5; 1 | 10 | 13,400; 12,100 | 0.99; 2.25 | 1.7 to 2.5 |
+| 5; 8 | 7 | | 0.46; 2.43, with an unprovoked election | 1.9 to 2.3 |
+| 5; 8 | 10 | 13,400; 14,700 | 1.30; 10.2 | 2.7 to 4.0 |
+| 5; by itself, with 10,000 stand-ins | 7 | 9,500; 9,000 | 1.51; 5.24 | 2.4 to 3.0 |
+
+So the capacity was **under 7 builds a second**, twice the schedulers carried no more, and one cell beat eight. We had expected to find the limit between 30 and 50, and began at 20, which wasted the longest run. We did not try 10,000 stand-ins at 25 a second.
+
+| what was full | evidence |
+| --- | --- |
+| Every follower did the work of every rebuild. | Nine followers each took 220 µs for a step, and four each took 300. Evaluation was 30% of that, collecting garbage 23%, applying facts 18%, and cells 6%. |
+| The loops waited for a processor. | The ledger's loop was 0.5 to 0.95 busy on a quarter of a core. A follower allocated 320 MB a second, and each collection took all its cores. |
+| Admission closed early, and stayed closed. | At 20 a second it held the builds in flight to about 170, while followers were 56 to 68% busy and seven eighths of the slots idle. |
+| Cells were moved about. | In two minutes six were replaced, as silent or lagging, and twelve were moved. |
+
+## The question for the second runs
+
+Each of those has had an answer: a rebuild is identified on few schedulers, hosts of cells evaluate nothing and hear of commits at once, and admission waits longer. **What is the capacity now, with five schedulers and with ten?** Drivers were only 14% busy, so six will do, which makes 152 cores.

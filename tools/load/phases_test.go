@@ -5,16 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
+	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestAHopIsDividedIntoItsPhases(t *testing.T) {
 	build := &wire.BuildTimeline{Spans: []*wire.Span{
 		{Name: []byte("archive"), Ended: 100, Coarse: true},
-		{Name: []byte("link"), Wanted: 101, Leased: 103, Ended: 1128, Timing: &wire.Timing{Stage: 3, Run: 1004, Seal: 5, Store: 6}},
+		{Name: []byte("link"), Wanted: 101, Leased: 103, Ended: 1128,
+			Timing: &wire.Timing{Stage: 3, Run: 1004, Seal: 5, Store: 6}},
 	}}
-	var link, archive hop
-	link.Name, link.Duration, archive.Name = "link", time.Millisecond, "archive"
+	link := hop{Link: oracle.Link{Step: &plan.Step{Name: "link", Duration: time.Millisecond}}}
+	archive := hop{Link: oracle.Link{Step: &plan.Step{Name: "archive"}}}
 	if phases, known := phasesOf(link, "archive", build); !known || fmt.Sprint(phases) != "[1µs 2µs 3µs 4µs 5µs 6µs 7µs]" {
 		t.Errorf("got %v, %v", phases, known)
 	}
