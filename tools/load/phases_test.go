@@ -18,7 +18,8 @@ func TestAHopIsDividedIntoItsPhases(t *testing.T) {
 	}}
 	link := hop{Link: oracle.Link{Step: &plan.Step{Name: "link", Duration: time.Millisecond}}}
 	archive := hop{Link: oracle.Link{Step: &plan.Step{Name: "archive"}}}
-	if phases, known := phasesOf(link, "archive", build); !known || fmt.Sprint(phases) != "[1µs 2µs 3µs 4µs 5µs 6µs 7µs]" {
+	phases, known := phasesOf(link, "archive", build)
+	if !known || fmt.Sprint(phases) != "[1µs 2µs 3µs 4µs 5µs 6µs 7µs]" {
 		t.Errorf("got %v, %v", phases, known)
 	}
 	if _, known := phasesOf(link, "compile", build); known {

@@ -25,7 +25,8 @@ func (b *benchmark) probe(ctx context.Context, verb plan.Verb, round int) (runne
 	l, all := b.newListing(), listedStep{Inputs: map[string]string{}}
 	steps := map[string]listedStep{"all": all}
 	for i := round * b.farm.slots; i < (round+1)*b.farm.slots; i++ {
-		run := []string{"./" + plan.ToolPath, plan.ToolWord, string(verb), probeLength.String(), fmt.Sprint("out=", plan.MinSize+i)}
+		output := fmt.Sprint("out=", plan.MinSize+i)
+		run := []string{"./" + plan.ToolPath, plan.ToolWord, string(verb), probeLength.String(), output}
 		steps[copyName(i)] = listedStep{map[string]string{plan.ToolPath: "./tool"}, run, map[string]string{"out": "out"}}
 		all.Inputs[copyName(i)] = copyName(i) + "^out"
 	}

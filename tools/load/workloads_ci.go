@@ -21,7 +21,8 @@ func runBusyDay(ctx context.Context, b *benchmark) error {
 	b.settings.ConfigureScale, b.settings.PackageScale = b.settings.TimeScale, b.packageScale
 	work, _ := meanWork(b.newRepo(b.settings.Seed), history)
 	if b.fitTime {
-		b.settings.TimeScale = roundToThousandths(b.settings.TimeScale * busyShare * float64(b.farm.slots) / (work.Seconds() * b.rate))
+		share := work.Seconds() * b.rate / float64(b.farm.slots)
+		b.settings.TimeScale = roundToThousandths(b.settings.TimeScale * busyShare / share)
 	}
 	m, err := b.newDay(ctx)
 	if err != nil {
@@ -46,7 +47,8 @@ func runBusyDay(ctx context.Context, b *benchmark) error {
 	}
 	b.printf("  all builds needed %.0f%% of the slots; total wait of %d builds of CI: %s s\n",
 		100*needed.Seconds()*b.rate/float64(b.builds*b.farm.slots), len(ci), totalWaits(ci))
-	b.printf("busy day at %g builds/s%s: engineers' added p99 %.3f s\n", b.rate, b.farm.label(), addedWaits(small).percentile(99))
+	b.printf("busy day at %g builds/s%s: engineers' added p99 %.3f s\n",
+		b.rate, b.farm.label(), addedWaits(small).percentile(99))
 	return nil
 }
 
@@ -83,7 +85,9 @@ func runMergeQueue(ctx context.Context, b *benchmark) error {
 	b.printf("  the queue's total wait: %s s; %d of %d states landed before they were built\n",
 		totalWaits(queue), unbuilt, len(onLanded))
 	settled := slices.DeleteFunc(slices.Clone(small), func(j *job) bool { return !slices.Contains(onLanded, j) })
-	b.printf("  total wait of the %d small builds that began after the first landing: %s s\n", len(settled), totalWaits(settled))
-	b.printf("merge queue at %g builds/s%s: median total wait %.3f s\n", b.rate, b.farm.label(), totalWaits(small).percentile(50))
+	b.printf("  total wait of the %d small builds that began after the first landing: %s s\n",
+		len(settled), totalWaits(settled))
+	b.printf("merge queue at %g builds/s%s: median total wait %.3f s\n",
+		b.rate, b.farm.label(), totalWaits(small).percentile(50))
 	return nil
 }
