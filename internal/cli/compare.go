@@ -165,6 +165,6 @@ func (c *console) printTimes(first, second *wire.BuildTimeline) {
 		c.printRow("FIRST", "SECOND", "CHANGE", "STEP ON EITHER CRITICAL PATH")
 	}
 	for _, leg := range times.Legs[:min(len(times.Legs), legsShown)] {
-		row(leg.Phases[0].Total(), leg.Phases[1].Total(), step.FullName(leg.Route, leg.Name))
+		row(leg.Took(0), leg.Took(1), step.FullName(leg.Route, leg.Name))
 	}
 }

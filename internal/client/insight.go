@@ -38,7 +38,8 @@ func question[Request, Response any](
 // Builds returns one page of builds, newest first.
 func (c *Client) Builds(ctx context.Context, request *wire.BuildsRequest) (*wire.BuildsPage, error) {
 	page, err := question(ctx, c, wire.InsightClient.Builds, request)
-	if err == nil && !page.GetBySource() && (request.GetCommit() != "" || request.File != nil || request.Target != nil) {
+	if err == nil && !page.GetBySource() &&
+		(request.GetCommit()+request.GetEarlierThan() != "" || request.File != nil || request.Target != nil) {
 		return nil, errors.New("the leader is of release 0.9, which finds no builds by commit, recipe or target")
 	}
 	return page, err

@@ -1,9 +1,12 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,8 +22,31 @@ import (
 const buildsPerPage = 50
 
 type buildsFilter struct {
-	User, State string
-	before      uint64
+	User, State, Commit, Recipe, Target, Label string
+	before                                     uint64
+}
+
+func filterOf(r *http.Request) buildsFilter {
+	field := func(name string) string { return fromField(r.FormValue(name)) }
+	filter := buildsFilter{
+		User: field("user"), State: field("state"), Recipe: field("recipe"), Target: field("target"), Label: field("label"),
+		Commit: strings.ToLower(strings.TrimSpace(field("commit"))),
+	}
+	filter.before, _ = strconv.ParseUint(r.FormValue("before"), 10, 64) // or else from the newest
+	return filter
+}
+
+// Query returns the fields that are set.
+func (f buildsFilter) Query() url.Values {
+	query := url.Values{}
+	for name, value := range map[string]string{
+		"user": f.User, "state": f.State, "commit": f.Commit, "recipe": f.Recipe, "target": f.Target, "label": f.Label,
+	} {
+		if value != "" {
+			query.Set(name, toField(value))
+		}
+	}
+	return query
 }
 
 // toField spells a name for a text field, which drops line ends, and for links. A name that needs it is quoted as in Go.
@@ -39,7 +65,16 @@ func fromField(text string) string {
 }
 
 func (f buildsFilter) request() *wire.BuildsRequest {
-	request := &wire.BuildsRequest{Limit: buildsPerPage, Before: f.before}
+	request := &wire.BuildsRequest{Limit: buildsPerPage, Before: f.before, Commit: f.Commit}
+	if f.Recipe != "" {
+		request.File = []byte(path.Clean(f.Recipe))
+	}
+	if f.Target != "" {
+		request.Target = []byte(f.Target)
+	}
+	if f.Label != "" {
+		request.Labels = []string{f.Label}
+	}
 	switch f.State {
 	case wire.StateAccepted, wire.StateSucceeded, wire.StateFailed:
 		request.State = f.State
@@ -52,18 +87,30 @@ func (f buildsFilter) request() *wire.BuildsRequest {
 
 type buildsView struct {
 	*wire.BuildsPage
-	Filter buildsFilter
-	Totals totals
+	Filter  buildsFilter
+	Totals  totals
+	Problem string // with the filter
 
 	Invocations excerpt[*wire.InvocationLoad]
 }
 
-func (d *Dashboard) builds(r *http.Request, now *health) (buildsView, error) {
-	filter := buildsFilter{User: fromField(r.FormValue("user")), State: r.FormValue("state")}
-	filter.before, _ = strconv.ParseUint(r.FormValue("before"), 10, 64) // or else from the newest
-	builds, err := d.ask.builds(filter)
-	view := buildsView{BuildsPage: builds, Filter: filter, Totals: total(now.snapshot)}
-	if filter.before == 0 && filter.State != wire.StateSucceeded && filter.State != wire.StateFailed {
+// Older returns the link to the next page.
+func (v buildsView) Older() string {
+	query := v.Filter.Query()
+	query.Set("before", fmt.Sprint(v.GetNext()))
+	return "?" + query.Encode()
+}
+
+func (d *Dashboard) builds(r *http.Request, now *health) (view buildsView, err error) {
+	filter := filterOf(r)
+	view = buildsView{BuildsPage: new(wire.BuildsPage), Filter: filter, Totals: total(now.snapshot)}
+	if bad := cmp.Or(wire.CheckCommit(filter.Commit), wire.CheckLabels(filter.request().GetLabels())); bad != nil {
+		view.Problem = reasonOf(bad)
+		return view, nil
+	}
+	view.BuildsPage, err = d.ask.builds(filter)
+	ofRecipes := filter.Commit+filter.Recipe+filter.Target+filter.Label != ""
+	if filter.before == 0 && !ofRecipes && filter.State != wire.StateSucceeded && filter.State != wire.StateFailed {
 		view.Invocations = first(buildsPerPage, now.snapshot.InvocationsOf(filter.User))
 	}
 	return view, err

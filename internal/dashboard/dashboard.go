@@ -56,6 +56,7 @@ func New(farm *client.Client, audience Audience) *Dashboard {
 	mux.Handle("GET /builds/{id}", ofBuild(page(d, "Builds", "build", led(d.build))))
 	mux.Handle("GET /builds/{id}/listing", ofBuild(page(d, "Builds", "listing", led(d.listing))))
 	mux.Handle("GET /builds/{id}/step", ofBuild(page(d, "Builds", "step", led(d.step))))
+	mux.Handle("GET /compare", page(d, "Builds", "compare", led(d.compare)))
 	mux.Handle("GET /queue", page(d, "Queue", "queue", led(queue)))
 	mux.Handle("GET /usage", page(d, "Usage", "usage", led(d.usage)))
 	mux.Handle("GET /builders", page(d, "Builders", "builders", led(builders)))

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"html/template"
 	"strconv"
@@ -10,6 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/safe"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // maxNameBytes keeps a page small whatever its names are.
@@ -29,6 +32,10 @@ func formats() template.FuncMap {
 		"lowOnDisk": lowOnDisk,
 		"minus":     func(a, b int64) int64 { return a - b },
 		"plus":      func(a, b int64) int64 { return a + b },
+		"over":      func(a, b int64) int64 { return a / b },
+		"gain":      gain,
+		"failure":   failureInWords,
+		"ownLabel":  wire.IsOwnLabel,
 		"since":     func(microseconds int64) int64 { return time.Now().UnixMicro() - microseconds },
 		"clock":     func(microseconds int64) string { return clock(time.UnixMicro(microseconds)) },
 		"when":      clock,
@@ -46,7 +53,7 @@ func shorten(text string) string {
 	return strings.ToValidUTF8(text[:maxNameBytes/2], "") + "…" + strings.ToValidUTF8(text[len(text)-maxNameBytes/2:], "")
 }
 
-func clock(moment time.Time) string { return moment.Format("Jan 2, 15:04:05") }
+func clock(moment time.Time) string { return moment.Format("Jan 2, 15:04:05 MST") }
 
 func number(n int64) string {
 	if n < 1000 {
@@ -76,6 +83,28 @@ func span(microseconds int64) string {
 	default:
 		return fmt.Sprintf("%d h %d min", d/time.Hour, d%time.Hour/time.Minute)
 	}
+}
+
+// gain spells a difference of two durations.
+func gain(first, second int64) string {
+	if second < first {
+		return "−" + span(first-second)
+	}
+	return "+" + span(second-first)
+}
+
+var failureWords = map[step.FailureName]string{
+	step.StepFailed: "a step failed", step.MissingOutput: "an output is missing", step.Timeout: "timed out",
+	step.FetchFailed: "a download failed", step.InvalidRecipe: "a recipe is invalid", step.NotARecipe: "not a recipe",
+	step.InputConflict: "inputs conflict", step.Cycle: "steps form a cycle", step.LimitExceeded: "past a limit",
+	step.NoBuilder: "no builder fits", step.BuilderLost: "builders were lost", step.CacheUnavailable: "the cache failed",
+	step.Nondeterministic: "a rerun differs", step.InternalError: "an error in Quarry",
+}
+
+// failureInWords takes a failure's name, which may be of a later release.
+func failureInWords(code any) string {
+	text := fmt.Sprint(code)
+	return cmp.Or(failureWords[step.FailureName(text)], strings.ReplaceAll(name(text), "_", " "))
 }
 
 func percent(part, whole int64) string {

@@ -100,7 +100,7 @@ func platformAlerts(platforms []*wire.PlatformLoad) (alerts []alert) {
 		if platform.GetStranded() > 0 && len(alerts) < named {
 			text := fmt.Sprintf("Waiting steps that no builder of platform %.200q can run: %s.",
 				platform.GetPlatform(), number(platform.GetStranded()))
-			alerts = append(alerts, alert{text, "builders", false})
+			alerts = append(alerts, alert{text, "usage?minutes=15", false})
 		}
 	}
 	return alerts

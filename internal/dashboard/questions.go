@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -43,8 +42,10 @@ type questions struct {
 	timeline   question[buildStage, *wire.BuildTimeline]
 	search     question[search, *wire.SearchResult]
 	step       question[stepStage, *wire.ResolvedStep]
-	why        question[stepStage, *rerunView]
-	usage      question[int64, *wire.FarmUsage]
+	why        question[rerunQuestion, *rerunView]
+	usage      question[int64, farmUsage]
+	compare    question[pair, *comparison]
+	earlier    question[string, string]
 	firstError question[content.Ref, logExcerpt]
 	conflicts  question[string, []step.Conflict] // by build, or ""
 }
@@ -74,11 +75,17 @@ func newQuestions(farm *client.Client) questions {
 		search: share(workPatience, byCost, func(ctx context.Context, s search) (*wire.SearchResult, error) {
 			return farm.Search(ctx, s.id, s.text, s.skip)
 		}),
-		why: share(workPatience, long, func(ctx context.Context, s stepStage) (*rerunView, error) {
-			return loadRerun(ctx, farm, s.stepName)
+		why: share(workPatience, long, func(ctx context.Context, s rerunQuestion) (*rerunView, error) {
+			return loadRerun(ctx, farm, s)
 		}),
-		usage: share(lookPatience, byCost, func(ctx context.Context, minutes int64) (*wire.FarmUsage, error) {
-			return farm.Usage(ctx, time.Duration(min(max(minutes, 1), int64(cluster.MaxRetention/time.Minute)))*time.Minute, 0)
+		usage: share(2*lookPatience, byCost, func(ctx context.Context, minutes int64) (farmUsage, error) {
+			return loadUsage(ctx, farm, minutes)
+		}),
+		compare: share(workPatience, byCost, func(ctx context.Context, builds pair) (*comparison, error) {
+			return loadComparison(ctx, farm, builds)
+		}),
+		earlier: share(2*lookPatience, briefly, func(ctx context.Context, id string) (string, error) {
+			return loadEarlier(ctx, farm, id)
 		}),
 		step: share(workPatience, long, func(ctx context.Context, s stepStage) (*wire.ResolvedStep, error) {
 			return farm.Resolve(ctx, s.build, s.step)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -76,8 +77,12 @@ func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
 		return view, err
 	}
 	view.Name, view.Run = d.nameOf(found, stage, r.FormValue("name")), commandOf(found)
-	if found.GetHow() != "cached" {
-		view.Why = d.why(stage)
+	against := r.FormValue("against")
+	if client.CheckID(against) != nil {
+		against = ""
+	}
+	if found.GetHow() != "cached" || against != "" {
+		view.Why = d.why(rerunQuestion{stage, against})
 		view.Final = view.Final && !view.Why.Pending
 	}
 	view.ID, view.Entry = wire.ToDigest(found.GetId()).String(), wire.ToEntry(found.GetEntry())

@@ -27,8 +27,13 @@ type rerunView struct {
 	Pending     bool // the page must ask again
 }
 
-func loadRerun(ctx context.Context, farm *client.Client, asked stepName) (*rerunView, error) {
-	comparison, err := farm.Compare(ctx, asked.build, asked.step, "")
+type rerunQuestion struct {
+	stepStage
+	against string // a build, or "" for any
+}
+
+func loadRerun(ctx context.Context, farm *client.Client, asked rerunQuestion) (*rerunView, error) {
+	comparison, err := farm.Compare(ctx, asked.build, asked.step, asked.against)
 	if err != nil {
 		return nil, err
 	}
@@ -62,10 +67,10 @@ func fromDifference(a, b string) (string, string) {
 }
 
 // why holds up the step's page only briefly, since the leader evaluates earlier builds for the answer.
-func (d *Dashboard) why(stage stepStage) *rerunView {
+func (d *Dashboard) why(asked rerunQuestion) *rerunView {
 	answer := make(chan *rerunView, 1)
 	go func() {
-		view, err := d.ask.why(stage)
+		view, err := d.ask.why(asked)
 		if err != nil {
 			view = &rerunView{Message: "Not known: " + reasonOf(err) + ".", Pending: !isBadInput(err)}
 		}

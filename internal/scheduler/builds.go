@@ -35,7 +35,8 @@ func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*w
 		if err := t.addProgress(ctx, page.GetBuilds()...); err != nil || request.GetState() == wire.StateAccepted {
 			return err // whoever lists those may want to cancel each
 		}
-		page.Builds, err = t.foldParts(ctx, page.GetBuilds(), request.GetBefore() == 0 && request.GetState() == "")
+		fromNewest := request.GetBefore() == 0 && request.GetEarlierThan() == ""
+		page.Builds, err = t.foldParts(ctx, page.GetBuilds(), fromNewest && request.GetState() == "")
 		page.Builds = slices.DeleteFunc(page.GetBuilds(), func(sum *wire.BuildSummary) bool {
 			return request.GetState() != "" && sum.GetState() != request.GetState()
 		})
@@ -52,6 +53,13 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 	filter := catalog.Filter{
 		State: request.GetState(), Before: request.GetBefore(),
 		Labels: request.GetLabels(), Commit: request.GetCommit(), File: string(request.GetFile()),
+	}
+	if request.GetEarlierThan() != "" {
+		later, _, err := t.find(ctx, request.GetEarlierThan())
+		if err != nil {
+			return nil, 0, err
+		}
+		filter.Before = later.GetAcceptedIndex()
 	}
 	if request.Target != nil {
 		filter.Target = new(string(request.GetTarget()))

@@ -137,6 +137,7 @@ type BuildsRequest struct {
 	Commit        string                 `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`   // only those whose commit, or whose label "commit", begins so. It has MinCommitDigits at least
 	File          []byte                 `protobuf:"bytes,7,opt,name=file,proto3" json:"file,omitempty"`       // only those of this recipe file, as in BuildSource
 	Target        []byte                 `protobuf:"bytes,8,opt,name=target,proto3,oneof" json:"target,omitempty"`
+	EarlierThan   string                 `protobuf:"bytes,9,opt,name=earlier_than,json=earlierThan,proto3" json:"earlier_than,omitempty"` // a build's id, in place of `before`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *BuildsRequest) GetTarget() []byte {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *BuildsRequest) GetEarlierThan() string {
+	if x != nil {
+		return x.EarlierThan
+	}
+	return ""
 }
 
 type BuildsPage struct {
@@ -1625,7 +1633,7 @@ const file_insight_proto_rawDesc = "" +
 	"\tfor_reuse\x18\x02 \x01(\bR\bforReuse\"C\n" +
 	"\x13QuarantinedResponse\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\fR\x05steps\"\xf2\x01\n" +
+	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x95\x02\n" +
 	"\rBuildsRequest\x12\x17\n" +
 	"\x04user\x18\x01 \x01(\fH\x00R\x04user\x88\x01\x01\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
@@ -1635,7 +1643,8 @@ const file_insight_proto_rawDesc = "" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\tR\x06commit\x12\x12\n" +
 	"\x04file\x18\a \x01(\fR\x04file\x12\x1b\n" +
-	"\x06target\x18\b \x01(\fH\x01R\x06target\x88\x01\x01B\a\n" +
+	"\x06target\x18\b \x01(\fH\x01R\x06target\x88\x01\x01\x12!\n" +
+	"\fearlier_than\x18\t \x01(\tR\vearlierThanB\a\n" +
 	"\x05_userB\t\n" +
 	"\a_target\"n\n" +
 	"\n" +

@@ -242,6 +242,7 @@ type UsagePoint struct {
 	Sampled        int64                  `protobuf:"varint,7,opt,name=sampled,proto3" json:"sampled,omitempty"`    // how much of that the means are of
 	Stranded       float64                `protobuf:"fixed64,8,opt,name=stranded,proto3" json:"stranded,omitempty"` // as in PlatformLoad
 	BuildersWanted float64                `protobuf:"fixed64,9,opt,name=builders_wanted,json=buildersWanted,proto3" json:"builders_wanted,omitempty"`
+	Short          float64                `protobuf:"fixed64,10,opt,name=short,proto3" json:"short,omitempty"` // the part of the time in which steps waited for lack of builders
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -335,6 +336,13 @@ func (x *UsagePoint) GetStranded() float64 {
 func (x *UsagePoint) GetBuildersWanted() float64 {
 	if x != nil {
 		return x.BuildersWanted
+	}
+	return 0
+}
+
+func (x *UsagePoint) GetShort() float64 {
+	if x != nil {
+		return x.Short
 	}
 	return 0
 }
@@ -1060,7 +1068,7 @@ const file_usage_proto_rawDesc = "" +
 	"\x06labels\x18\v \x03(\v2\x14.quarry.v1.UserUsageR\x06labels\x122\n" +
 	"\tcostliest\x18\f \x03(\v2\x14.quarry.v1.StepUsageR\tcostliest\x12\x16\n" +
 	"\x06summed\x18\r \x01(\bR\x06summed\x12\x18\n" +
-	"\alasting\x18\x0e \x01(\bR\alasting\"\xf7\x01\n" +
+	"\alasting\x18\x0e \x01(\bR\alasting\"\x8d\x02\n" +
 	"\n" +
 	"UsagePoint\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -1071,7 +1079,9 @@ const file_usage_proto_rawDesc = "" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12\x18\n" +
 	"\asampled\x18\a \x01(\x03R\asampled\x12\x1a\n" +
 	"\bstranded\x18\b \x01(\x01R\bstranded\x12'\n" +
-	"\x0fbuilders_wanted\x18\t \x01(\x01R\x0ebuildersWanted\"w\n" +
+	"\x0fbuilders_wanted\x18\t \x01(\x01R\x0ebuildersWanted\x12\x14\n" +
+	"\x05short\x18\n" +
+	" \x01(\x01R\x05short\"w\n" +
 	"\tUserUsage\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x1b\n" +
 	"\tslot_time\x18\x02 \x01(\x03R\bslotTime\x12\x16\n" +

@@ -46,7 +46,7 @@ func TestABuildFromQueueToFailure(t *testing.T) {
 	b.await("#following", "ended")
 
 	b.do(chromedp.Navigate(root + "builds/" + id))
-	b.await("#summary", "step_failed", shown, markup+"\nthe last line")
+	b.await("#summary", "a step failed", shown, markup+"\nthe last line")
 	b.click("#failure a")
 	b.await("#log", markup, "the last line")
 	b.do(chromedp.Navigate(root + "builds/" + url.PathEscape(markup)))

@@ -58,7 +58,7 @@ func TestAStepShowsItsResult(t *testing.T) {
 	builder := b.text("#builder")
 	gate.Open()
 	b.await("#state", "failed")
-	b.await("#result", "step_failed", "exited with code 7", strings.TrimSpace(builder))
+	b.await("#result", "a step failed", "exited with code 7", strings.TrimSpace(builder))
 	passOn("began\n")
 	b.look("step")
 	missing.await("#error", `has no step "no such step"`)
@@ -174,12 +174,12 @@ func TestAConflictLeadsToItsBuildAndBack(t *testing.T) {
 	b.await("#conflicts .card:last-child", "earlier")
 	b.look("conflicts")
 	b.click("#conflicts a.build")
-	b.await("#summary", id, "nondeterministic")
+	b.await("#summary", id, "a rerun differs")
 	b.click("#failure a[href*='conflicts']")
 	b.await("#conflicts", markup)
 	b.expect("document.querySelectorAll('#conflicts .card').length == 1")
 	b.click("#conflicts a")
-	b.await("#result", "nondeterministic", c.Rejected, "The conflict")
+	b.await("#result", "a rerun differs", c.Rejected, "The conflict")
 }
 
 func TestTheFirstErrorAppearsOnceASilentCacheAnswers(t *testing.T) {

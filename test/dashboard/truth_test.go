@@ -108,7 +108,7 @@ func TestLinksTellStepsOfOneNameApart(t *testing.T) {
 	b.await("#conflicts", "test")
 	b.expect(fmt.Sprintf("new URL(document.querySelector('#conflicts a').href).searchParams.get('step') == %q", conflict.ID))
 	b.click("#conflicts a")
-	b.await("#result", "nondeterministic", conflict.ID)
+	b.await("#result", "a rerun differs", conflict.ID)
 }
 
 func TestAStepOfACheckShowsItsOwnRun(t *testing.T) {

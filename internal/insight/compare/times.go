@@ -22,8 +22,8 @@ type Leg struct {
 	Phases      [2]timeline.Phases
 }
 
-// Gain returns the microseconds that the leg added to the second build beyond what it added to the first.
-func (l *Leg) Gain() int64 { return l.Phases[1].Total() - l.Phases[0].Total() }
+// Took returns the microseconds that the leg added to the first build, which is 0, or to the second.
+func (l Leg) Took(build int) int64 { return l.Phases[build].Total() }
 
 // TimesOf compares the timelines of two finished builds.
 func TimesOf(first, second *wire.BuildTimeline) *Times {
@@ -43,7 +43,7 @@ func TimesOf(first, second *wire.BuildTimeline) *Times {
 			}
 		}
 	}
-	size := func(l *Leg) int64 { return max(l.Gain(), -l.Gain()) }
-	slices.SortStableFunc(times.Legs, func(a, b Leg) int { return cmp.Compare(size(&b), size(&a)) })
+	size := func(l Leg) int64 { return max(l.Took(1)-l.Took(0), l.Took(0)-l.Took(1)) }
+	slices.SortStableFunc(times.Legs, func(a, b Leg) int { return cmp.Compare(size(b), size(a)) })
 	return times
 }

@@ -13,6 +13,15 @@ import (
 // mostPlatforms bounds those that have points, since a recipe may name any. Those with most slots are kept.
 const mostPlatforms = 32
 
+// shortage returns 1 if steps wait for lack of builders, and otherwise 0. Steps also wait beside free slots, when they are
+// paced, and a full farm has a few that are changing hands.
+func shortage(p *wire.PlatformLoad) float64 {
+	if p.GetStranded() > 0 || p.GetWaiting() > 0 && 10*p.GetBusy() >= 9*p.GetSlots() {
+		return 1
+	}
+	return 0
+}
+
 // resample returns at most so many points for each platform, by platform and then by time. All are equally long.
 func resample(points []*wire.UsagePoint, count int64) []*wire.UsagePoint {
 	since, until, slots := int64(math.MaxInt64), int64(math.MinInt64), map[string]float64{}
@@ -57,6 +66,7 @@ func combine(into, p *wire.UsagePoint, rule func(old, more float64) float64) {
 	into.Slots, into.Busy = rule(into.GetSlots(), p.GetSlots()), rule(into.GetBusy(), p.GetBusy())
 	into.Waiting, into.Stranded = rule(into.GetWaiting(), p.GetWaiting()), rule(into.GetStranded(), p.GetStranded())
 	into.BuildersWanted = rule(into.GetBuildersWanted(), p.GetBuildersWanted())
+	into.Short = rule(into.GetShort(), p.GetShort())
 }
 
 // together takes what resample gave, and returns a point of all platforms for each stretch, also for those with none.
@@ -78,6 +88,7 @@ func together(points []*wire.UsagePoint) (all []*wire.UsagePoint) {
 		sum := all[(p.GetTime()-since)/length]
 		weight := float64(p.GetSampled()) / float64(sum.GetSampled()) // a platform may have come or gone meanwhile
 		combine(sum, p, func(old, more float64) float64 { return old + more*weight })
+		sum.Short = min(sum.GetShort(), 1)
 	}
 	return all
 }

@@ -75,7 +75,7 @@ func (l *Log) Sample(now time.Time, stretch time.Duration, farm *wire.ClusterSna
 		l.open.points = append(l.open.points, &wire.UsagePoint{
 			Platform: p.GetPlatform(), Time: now.UnixMicro() - length, Length: length, Sampled: length,
 			Slots: float64(p.GetSlots()), Busy: float64(p.GetBusy()), Waiting: float64(p.GetWaiting()),
-			Stranded: float64(p.GetStranded()), BuildersWanted: float64(p.GetBuildersWanted()),
+			Stranded: float64(p.GetStranded()), BuildersWanted: float64(p.GetBuildersWanted()), Short: shortage(p),
 		})
 	}
 	for _, queue := range farm.GetQueues() {
