@@ -26,6 +26,7 @@ type board struct {
 	toDecline        []*task // of loans, that are parked
 	borrowings       borrowings
 	servers          map[server]*serverLine // see fetches.go
+	restartedAny     bool                   // some build has started again on another image; until then none has delays
 	takeover         takeover
 	counts           counts
 }
@@ -183,7 +184,7 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 }
 
 func (bd *board) addWaiter(t *task, b *build, want step.Want) {
-	remaining, joiner := want.Remaining, waiterFor(b, want, b.chain)
+	remaining, joiner := want.Remaining, waiterFor(b, want)
 	if t.groups != nil && joiner.memory != t.most {
 		t.waiters()
 	}

@@ -3,7 +3,6 @@ package dispatcher
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -26,7 +25,6 @@ type group struct {
 type groupHeir struct {
 	build *build
 	mask  step.Mask
-	after time.Duration // see waiter
 }
 
 // A membership is a task's place in a group.
@@ -35,16 +33,16 @@ type membership struct {
 	place int
 }
 
-// builds yields all that wait for t, each with its waiter's after. Some may be dropped.
-func (t *task) builds(yield func(*build, time.Duration) bool) {
+// builds yields all that wait for t. Some may be dropped.
+func (t *task) builds(yield func(*build) bool) {
 	for i := range t.listed {
-		if !yield(t.listed[i].build, t.listed[i].after) {
+		if !yield(t.listed[i].build) {
 			return
 		}
 	}
 	for _, m := range t.groups {
 		for _, h := range m.heirs {
-			if h.mask.Has(m.place) && !yield(h.build, h.after) {
+			if h.mask.Has(m.place) && !yield(h.build) {
 				return
 			}
 		}
@@ -76,7 +74,7 @@ func (t *task) waiters() []waiter {
 // list gives an heir a waiter. The caller takes the member out of its mask.
 func (m membership) list(h groupHeir) {
 	t, want := m.tasks[m.place], m.source.Wants[m.place]
-	t.listed, h.build.tasks = append(t.listed, waiterFor(h.build, want, h.after)), append(h.build.tasks, t)
+	t.listed, h.build.tasks = append(t.listed, waiterFor(h.build, want)), append(h.build.tasks, t)
 }
 
 func (t *task) leaveGroups() {
@@ -217,7 +215,7 @@ func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
 		t.countWaiter(b, 1)
 	}
 	if members != 0 {
-		g.heirs, b.groups = append(g.heirs, groupHeir{b, members, b.chain}), append(b.groups, g)
+		g.heirs, b.groups = append(g.heirs, groupHeir{b, members}), append(b.groups, g)
 	}
 	if claims != nil {
 		b.shareIn(g.pool).Add(claims)

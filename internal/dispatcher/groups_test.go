@@ -105,7 +105,7 @@ func (r *history) tell() {
 			delete(r.open[id], answer.ID)
 		}
 		slices.Sort(answers)
-		fmt.Fprintln(&r.said, id, answers, r.Running(id), len(r.OnBuilders(id)), r.Chain(id))
+		fmt.Fprintln(&r.said, id, answers, r.Running(id), len(r.OnBuilders(id)))
 	}
 	clear(r.answers)
 	for _, queue := range r.Queues().GetQueues() {

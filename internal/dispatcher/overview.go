@@ -113,17 +113,6 @@ func (in *inspector) Storing(buildID string) (steps int) {
 	return steps
 }
 
-// lengthenChains is told how long a task's process ran.
-func (t *task) lengthenChains(run time.Duration) {
-	for b, after := range t.builds {
-		b.chain = max(b.chain, after+run)
-	}
-}
-
-// Chain returns the longest sum of run times over a build's steps of which each was wanted
-// after the one before had ended. That is its critical path, or somewhat more.
-func (in *inspector) Chain(buildID string) time.Duration { return in.builds[buildID].chain }
-
 // Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.
 func (in *inspector) Timing(buildID string) *wire.Timing { return in.builds[buildID].timing }
 

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func (f *farm) wantQueues(want string) {
@@ -36,24 +34,4 @@ func TestQueuesFollowSharedLostAndDroppedSteps(t *testing.T) {
 	f.wantQueues("0 running, 2 waiting; bob 0/2 for 2s")
 	f.DropBuild("2")
 	f.wantQueues("0 running, 0 waiting")
-}
-
-func TestChainAddsOnlyStepsThatWereWantedInTurn(t *testing.T) {
-	f := newFarm(t)
-	b := f.addBuilder("b", 1)
-	finish := func(run time.Duration) {
-		report := success(f.take(b), "x")
-		report.GetSuccess().Timing = &wire.Timing{Run: run.Microseconds()}
-		f.send(b, report)
-		f.commit()
-	}
-	f.submit("1", "ada", wants("a", "b")...)
-	finish(3 * time.Second)
-	finish(2 * time.Second)
-	f.Want("1", wants("link"))
-	f.flush()
-	finish(time.Second)
-	if got := f.Chain("1"); got != 4*time.Second {
-		t.Errorf("the chain is %v, want 4s", got)
-	}
 }

@@ -170,8 +170,7 @@ func (es *estimator) learn(a *attempt, report *wire.Report, result *wire.StepSuc
 	es.stores.add(time.Duration(timing.GetStore()) * time.Microsecond)
 	es.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - es.meanRun) / smoothing
 	if a.task != nil {
-		a.task.absolveFiles()
-		a.task.lengthenChains(time.Duration(timing.GetRun()) * time.Microsecond)
+		es.absolveFiles(a.task)
 	}
 	if a.share != nil {
 		a.share.Build.timing.Add(timing)

@@ -111,7 +111,7 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 		d.handBack(t, a)
 	case cause == wire.Fault_CAUSE_IMAGE_CHANGED:
 		if d.now-a.started >= calmRun {
-			t.absolveFiles()
+			d.absolveFiles(t)
 		}
 		d.imageChanged(t, b)
 	case !stalled && cause != wire.Fault_CAUSE_BUILDER || t.pool == nil:

@@ -62,8 +62,10 @@ func (d delays) exceeded(p *pool, waited time.Duration) *step.Failure {
 }
 
 // absolveFiles is for a run that succeeded or lasted. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
-func (t *task) absolveFiles() {
-	t.delays.byFile = nil
+func (bd *board) absolveFiles(t *task) {
+	if t.delays.byFile = nil; !bd.restartedAny { // it may have hundreds of builds
+		return
+	}
 	for b := range t.builds {
 		b.delays.byFile = nil
 	}

@@ -85,6 +85,7 @@ func (rs *restarter) Restarted(fact *wire.BuildRestarted, image *wire.PlatformIm
 	need := fleet.Size{Slots: int(fact.GetSlots()), Memory: fact.GetMemory(), Disk: fact.GetDisk()}
 	b.outgrown = append(b.outgrown, platformNeed{image.GetPlatform(), cmp.Or(need, b.movedFor)}) // protocol 9 has none
 	b.restarts[image.GetPlatform()] += count(changed || len(rs.peers) == 0)
+	rs.restartedAny = true
 	b.delays.add(b.stranded)
 	b.stranded = delays{}
 	to := rs.Fleet.Pool(image.GetPlatform(), wire.ToDigest(image.GetImage()))

@@ -98,16 +98,15 @@ type task struct {
 
 type waiter struct {
 	build    *build
-	after    time.Duration // the build's chain when it asked
-	label    *step.Label   // in its recipe
-	memory   int64         // that its recipe asks for
-	attempts int8          // that its recipe allows
-	missed   int8          // failed runs before it came
+	label    *step.Label // in its recipe
+	memory   int64       // that its recipe asks for
+	attempts int8        // that its recipe allows
+	missed   int8        // failed runs before it came
 }
 
-func waiterFor(b *build, want step.Want, after time.Duration) waiter {
+func waiterFor(b *build, want step.Want) waiter {
 	asked := want.Command.Handling()
-	return waiter{build: b, after: after, label: want.Label(), memory: asked.Memory, attempts: int8(asked.Retries + 1)}
+	return waiter{build: b, label: want.Label(), memory: asked.Memory, attempts: int8(asked.Retries + 1)}
 }
 
 func (w waiter) retries() int { return int(w.attempts) - 1 }
@@ -151,7 +150,6 @@ type build struct {
 	unknownPlatforms map[string]bool // see refusesPlatform
 	added            time.Duration
 	inLine           inLine
-	chain            time.Duration // see Chain
 	pace             pace
 	bookings         map[string]*placement.Booking // by the step's full name
 	answers          []*step.Answer

@@ -7,6 +7,7 @@ package wire
 //go:generate buf generate
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -59,19 +60,30 @@ func FromRefs(refs []content.Ref) []*Ref { return convertAll(refs, FromRef) }
 // ToRefs converts Refs.
 func ToRefs(refs []*Ref) []content.Ref { return convertAll(refs, ToRef) }
 
-// targets holds each link target of a list once, since a list may have one link under any number of names.
-type targets map[string][]byte
-
-func (t targets) fromNode(name string, node content.Node) *NamedNode {
-	target, known := t[node.Target]
-	if !known && node.Target != "" {
-		target = []byte(node.Target)
-		t[node.Target] = target
+// fromNodes converts a list in three allocations, since each step's inputs pass through it several times.
+func fromNodes[T any](list []T, parts func(*T) (name string, node *content.Node)) []*NamedNode {
+	if len(list) == 0 {
+		return nil
 	}
-	return &NamedNode{
-		Name: []byte(name), Digest: node.Digest[:], Size: node.Size,
-		Kind: uint32(node.Kind), Executable: node.Executable, Target: target,
+	size := 0
+	for i := range list {
+		name, node := parts(&list[i])
+		size += len(name) + len(node.Digest)
 	}
+	text, nodes, converted := make([]byte, 0, size), make([]NamedNode, len(list)), make([]*NamedNode, len(list))
+	targets := map[string][]byte{} // each once, since a list may have one link under any number of names
+	for i := range list {
+		name, node := parts(&list[i])
+		from, n := len(text), &nodes[i]
+		text = append(append(text, name...), node.Digest[:]...)
+		n.Name, n.Digest = slices.Clip(text[from:from+len(name)]), slices.Clip(text[from+len(name):])
+		n.Size, n.Kind, n.Executable, converted[i] = node.Size, uint32(node.Kind), node.Executable, n
+		if n.Target = targets[node.Target]; n.Target == nil && node.Target != "" {
+			n.Target = []byte(node.Target)
+			targets[node.Target] = n.Target
+		}
+	}
+	return converted
 }
 
 func toNode(node *NamedNode) content.Node {
@@ -83,8 +95,7 @@ func toNode(node *NamedNode) content.Node {
 
 // FromOutputs converts outputs.
 func FromOutputs(outputs []content.Entry) []*NamedNode {
-	shared := targets{}
-	return convertAll(outputs, func(e content.Entry) *NamedNode { return shared.fromNode(e.Name, e.Node) })
+	return fromNodes(outputs, func(e *content.Entry) (string, *content.Node) { return e.Name, &e.Node })
 }
 
 // ToOutputs converts outputs.
@@ -94,8 +105,7 @@ func ToOutputs(outputs []*NamedNode) []content.Entry {
 
 // FromMounts converts inputs.
 func FromMounts(mounts []content.Mount) []*NamedNode {
-	shared := targets{}
-	return convertAll(mounts, func(m content.Mount) *NamedNode { return shared.fromNode(m.Path, m.Node) })
+	return fromNodes(mounts, func(m *content.Mount) (string, *content.Node) { return m.Path, &m.Node })
 }
 
 // ToMounts converts inputs.
