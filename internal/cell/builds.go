@@ -14,7 +14,8 @@ import (
 
 // This file follows the builds of the ledger, from their acceptance to their end.
 
-// accountsLast is how long, at least, the account of an ended build waits for questions.
+// accountsLast is how long, at least, the account of an ended build waits for questions. Its owner asks at once, so
+// this need only cover an owner whose copy of the ledger lags.
 const accountsLast = 10 * time.Second
 
 // A build is an unfinished build of the ledger, or an invocation.
@@ -29,10 +30,10 @@ type build struct {
 	// failed has the failures that it was given, in any epoch. If one is lost on the way, the step must not run again.
 	failed   map[step.ID]*step.Answer
 	observed message.Observations
-	// An inherited build is unheard until it comes to rest. If it was only held back, it is then unstated until it has.
-	unheard, unstated bool
-	activity          activity
-	dropped           bool
+	// An inherited build's wants are pending until it comes to rest. They are held back if that was for lack of room.
+	wantsPending, wantsHeldBack bool
+	activity                    activity
+	dropped                     bool
 }
 
 // A group is the builds of one user that supersede each other.
@@ -43,11 +44,11 @@ func groupOf(record *wire.Build) group {
 }
 
 type builds struct {
-	byID              map[string]*build
-	latest            map[group]*build
-	unheard, unstated int
-	accounts          map[string]account
-	deserted          map[*build]time.Duration // invocations without an owner, and for how long
+	byID                        map[string]*build
+	latest                      map[group]*build
+	wantsPending, wantsHeldBack int
+	accounts                    map[string]account
+	deserted                    map[*build]time.Duration // invocations without an owner, and for how long
 }
 
 type account struct {
@@ -67,13 +68,13 @@ func (c *Cell) inherit(records []*wire.Build) {
 	told := message.ToldFailures{}
 	for _, record := range records {
 		b := c.admit(record, true)
-		b.unheard = true
-		c.builds.unheard++
+		b.wantsPending = true
+		c.builds.wantsPending++
 		for _, answer := range told.Of(record) {
 			b.noteFailure(answer)
 		}
 	}
-	c.dispatcher.SetUnheard(c.builds.unheard > 0)
+	c.dispatcher.SetWantsPending(c.builds.wantsPending > 0)
 }
 
 func (c *Cell) admit(record *wire.Build, inherited bool) *build {
@@ -90,7 +91,7 @@ func (c *Cell) admit(record *wire.Build, inherited bool) *build {
 	}
 	if g := groupOf(record); g.name != "" {
 		if earlier := c.builds.latest[g]; earlier != nil { // the leader will end it
-			c.dispatcher.Bequeath(earlier.id, id)
+			c.dispatcher.Supersede(earlier.id, id)
 		}
 		c.builds.latest[g] = b
 	}
@@ -112,7 +113,7 @@ func (c *Cell) retire(id string) {
 }
 
 func (c *Cell) drop(b *build) {
-	c.builds.heard(b)
+	c.builds.wantsArrived(b)
 	b.dropped = true
 	delete(c.builds.byID, b.id)
 	delete(c.builds.deserted, b)
@@ -125,14 +126,14 @@ func (c *Cell) expireAccounts() {
 	}
 }
 
-func (all *builds) heard(b *build) {
-	if b.unheard {
-		b.unheard = false
-		all.unheard--
+func (all *builds) wantsArrived(b *build) {
+	if b.wantsPending {
+		b.wantsPending = false
+		all.wantsPending--
 	}
-	if b.unstated {
-		b.unstated = false
-		all.unstated--
+	if b.wantsHeldBack {
+		b.wantsHeldBack = false
+		all.wantsHeldBack--
 	}
 }
 
@@ -140,14 +141,14 @@ func (c *Cell) rest(b *build, rest message.Rest) {
 	if rest == message.Working {
 		return
 	}
-	awaited := b.unheard || b.unstated
-	c.builds.heard(b)
+	awaited := b.wantsPending || b.wantsHeldBack
+	c.builds.wantsArrived(b)
 	c.dispatcher.Rested(b.id)
 	if rest == message.Rested {
 		c.dispatcher.Stated(b.id)
 	} else if awaited {
-		b.unstated = true
-		c.builds.unstated++
+		b.wantsHeldBack = true
+		c.builds.wantsHeldBack++
 	}
 }
 

@@ -15,12 +15,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// TickInterval is the time that one Tick stands for.
+// TickInterval is the time that one Tick stands for. A cell has no finer clock, and each tick visits every builder.
 const TickInterval = 100 * time.Millisecond
 
 // Config describes an epoch, and the scheduler that hosts it.
@@ -33,7 +33,7 @@ type Config struct {
 	// Ledger has applied all facts of earlier epochs.
 	Ledger         *state.State
 	Caches         Caches
-	Likes          *likes.Table // what the scheduler has learnt so far, or nil
+	History        *history.Table // what the scheduler has learnt so far, or nil
 	LeaseKey       []byte
 	NoBuilderAfter time.Duration // 0 for the default
 	Now            func() time.Time
@@ -83,7 +83,7 @@ func New(config Config, stream LeaderStream) *Cell {
 		peers: make([]*Peer, config.Routes.Cells()),
 	}
 	c.dispatcher = dispatcher.New(dispatcher.Config{
-		Epoch: config.Epoch, LeaseKey: config.LeaseKey, NoBuilderAfter: config.NoBuilderAfter, Likes: config.Likes,
+		Epoch: config.Epoch, LeaseKey: config.LeaseKey, NoBuilderAfter: config.NoBuilderAfter, History: config.History,
 		Recorded: ledger.LookupSince, Images: ledger.Images(), Roster: ledger.Builders, Stops: ledger.Stops(),
 		KeepsFailure: c.keepsFailure, FetchFrom: ledger.FetchFrom, Cell: config.Number, Routes: config.Routes,
 	})
@@ -103,8 +103,8 @@ func (c *Cell) Tick() {
 	c.now += TickInterval
 	c.dispatcher.Fleet.SetCacheDown(!c.config.Caches.Writable())
 	c.dispatcher.Fleet.CacheInDoubt = c.config.Caches.InDoubt()
-	c.dispatcher.SetUnheard(c.builds.unheard > 0)
-	c.dispatcher.SetUnstated(c.builds.unstated > 0)
+	c.dispatcher.SetWantsPending(c.builds.wantsPending > 0)
+	c.dispatcher.SetWantsHeldBack(c.builds.wantsHeldBack > 0)
 	c.dispatcher.Tick(TickInterval)
 	c.expireAccounts()
 	c.expireExcerpts()

@@ -13,7 +13,8 @@ import (
 // This file holds the stream to the leader. An epoch ends with that, unless it is lasting. A lasting one keeps each
 // fact until it is applied, and gives the next leader those that the last has lost.
 
-// leaderPatience is how long a lasting epoch goes on without a leader.
+// leaderPatience is how long a lasting epoch goes on without a leader. That covers several elections, and
+// bounds the results that pile up unrecorded in a cell that has been replaced without knowing it.
 const leaderPatience = 15 * time.Second
 
 // A LeaderStream is the cell's end of that stream. Send must not block.

@@ -107,7 +107,8 @@ func (c *Cell) leave(b *build, o *Owner, spared bool) {
 	}
 }
 
-// desertedFor is how long an invocation waits for a new leader's owner to speak for it.
+// desertedFor is how long an invocation waits for a new leader's owner to speak for it. Its gateway calls the
+// new leader within a second or two.
 const desertedFor = 10 * time.Second
 
 func (c *Cell) dropDeserted() {

@@ -14,7 +14,7 @@ import (
 
 // This file answers the owners' questions about their builds.
 
-// excerptWait is how long a builder has to say what a step has printed.
+// excerptWait is how long a builder has to say what a step has printed. A reader asks again, so it is short.
 const excerptWait = 2 * time.Second
 
 // takeoverWait is how long a new epoch may keep a question about where a step runs. It is as long as the epoch waits
@@ -67,7 +67,7 @@ func (c *Cell) Inspect(question message.BuildQuestion) (reply message.BuildReply
 // mayYetLocate reports whether a step that the epoch has not found on a builder may be running all the same.
 func (c *Cell) mayYetLocate(id string) bool {
 	b := c.builds.byID[id]
-	return b != nil && c.now < takeoverWait && (b.unheard || !c.dispatcher.Ready())
+	return b != nil && c.now < takeoverWait && (b.wantsPending || !c.dispatcher.Ready())
 }
 
 func (c *Cell) hearExcerpts(builder string, excerpts []*wire.LogExcerpt) {

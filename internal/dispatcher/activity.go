@@ -37,14 +37,14 @@ func (in *inspector) CountStoring() map[string]int {
 // Follow has TakeStarts tell of a build's steps, beginning with all that are running.
 func (in *inspector) Follow(buildID string) {
 	if b := in.builds[buildID]; b != nil {
-		b.followed, b.untold = true, slices.Collect(in.runningFor(buildID))
+		b.followed, b.unreported = true, slices.Collect(in.runningFor(buildID))
 	}
 }
 
 // TakeStarts returns the steps that have started for a followed build since the last call, and are still running.
 func (in *inspector) TakeStarts(buildID string) (starts []*step.Start) {
 	b := in.builds[buildID]
-	for _, t := range b.untold {
+	for _, t := range b.unreported {
 		if t.state != running || t.run == nil {
 			continue
 		}
@@ -53,6 +53,6 @@ func (in *inspector) TakeStarts(buildID string) (starts []*step.Start) {
 		}
 		starts = append(starts, t.start)
 	}
-	b.untold = nil
+	b.unreported = nil
 	return starts
 }

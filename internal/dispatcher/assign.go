@@ -17,7 +17,7 @@ const maxPassedOver = 256
 // An assigner decides which step gets a free slot, and on which builder.
 type assigner struct {
 	*estimator
-	leases *lessor
+	leases *leaseKeeper
 	pace   *pacer
 	room   *preemptor
 }
@@ -46,7 +46,7 @@ func (as *assigner) assign(p *pool) {
 		if p.Holds(t.need) {
 			as.move(t, p)
 		}
-		if t.learnt > 0 { // its likes may have run while it was in line
+		if t.learnt > 0 { // steps like it may have run while it was in line
 			as.guessMemory(t)
 		}
 		u := as.pace.urgencyOf(t, s)
@@ -138,7 +138,7 @@ func (as *assigner) leaseAs(
 	if u.slack > 0 {
 		a.paced = &t.pacemaker(share).pace
 	}
-	if t.attended == 0 && as.counts.of[t.id].stops >= MaxPreemptions {
+	if t.aboveBatch == 0 && as.counts.of[t.id].stops >= MaxPreemptions {
 		a.final = b.Pool
 	}
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial

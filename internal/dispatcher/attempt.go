@@ -19,7 +19,8 @@ const (
 	MaxLosses = 5
 	// MaxKills is how many of a step's runs SIGKILL must end before that counts as its failure.
 	MaxKills = 3
-	// stuckAfter is how long past its timeout a step may take, with its staging and storing.
+	// stuckAfter is how long past its timeout a step may take, with its staging and storing. Those take minutes
+	// for gigabytes on a slow link, and only a builder with a bug is ever stuck, so the wait is generous.
 	stuckAfter = 10 * time.Minute
 )
 
@@ -40,45 +41,49 @@ func (tm *term) gave(name leaseName) bool {
 
 // An attempt lasts from a lease to the acknowledgement of its report.
 type attempt struct {
-	fetches step.EncodedCommand // its command, if it is a fetch that this cell has leased
-
 	name       leaseName
 	key        taskKey
-	families   []content.Digest // in which its result may be filed
-	failedRuns int              // before it
-	origin     *wire.Origin     // of a rerun or an adopted attempt, as in its lease
-	owner      *build           // see owner.go
-	task       *task            // nil once nobody waits for it
-	builder    *builder
-	cohort     *cohort       // of its task, when it began
-	final      *pool         // in which it counts as unstoppable
-	paced      *pace         // that it has yet to prove right or wrong
-	share      *share        // nil until a build wants it, if it was adopted
-	slots      int           // 0 once it is storing or has reported
-	memory     int64         // set aside for it
-	started    time.Duration // or when it was aborted
-	saturated  time.Duration // its builder's Saturated, when it was leased
-	repeated   time.Duration // when its builder last began the step again, with a whole timeout
-	began      time.Duration // when its builder said that its latest process had started, if it has
-	foundLate  time.Duration // when that process was first seen to be late, or 0
-	storing    time.Duration // since when, if it has said so
+	families   []content.Digest    // in which its result may be filed
+	failedRuns int                 // of its step, before it
+	origin     *wire.Origin        // of a rerun or an adopted attempt, as in its lease
+	fetches    step.EncodedCommand // its command, if it is a fetch that this cell has leased
+	routed     bool                // its token carries its step's route
 
+	task    *task // nil once nobody waits for it
+	builder *builder
+	owner   *build  // the one build of which its builder knows, for the next epoch; nil if there is none
+	share   *share  // that its slots count for; nil until a build wants it, if it was adopted
+	cohort  *cohort // of its task, when it began
+	slots   int     // 0 once it is storing or has reported
+	memory  int64   // set aside for it while it has slots
+	placed  placement.Run
+	final   *pool // in which it counts as unstoppable, since its step has had all its stops; or nil
+	listed  bool  // it is in its pool's list of batch attempts
+	short   bool  // it has one of the slots that a large build uses for short steps
+
+	started  time.Duration // when it was leased, adopted or aborted
+	repeated time.Duration // when its builder last began the step again, with a whole timeout
+	began    time.Duration // when its builder said that its latest process had started, or 0
+	storing  time.Duration // when its builder said that the process had ended, or 0
+
+	// These judge whether it is late.
+	saturated  time.Duration // its builder's Saturated, when it was leased
+	foundLate  time.Duration // when its process was first seen to be late, or 0
+	vote       fleet.Vote    // what it has said of its builder so far
+	elsewhere  float64       // the lateness that its command has reached on half of the other builders
+	widespread bool          // the same step of another commit has been late beside it, on another builder
+	paced      *pace         // that held its step back, until its time shows whether that was right
+
+	// These follow a result whose receipts the ledger refuses.
 	refused      *content.Period // the oldest of the receipts that were last refused
 	firstRefused time.Duration
-	outdatings   int // see outdated
+	outdatings   int // refusals for the receipts' age; MaxOutdated fail the step
 
-	placed     placement.Run
-	vote       fleet.Vote
-	elsewhere  float64 // see compareByCommand
-	routed     bool    // its token carries its step's key
-	listed     bool    // in its pool's batch
-	short      bool    // chosen by shortStep
-	widespread bool    // a like has been as slow beside it, on another builder
-	proposed   bool    // its result or failure is on the way into the ledger
-	stopping   bool    // its stop is on the way into the ledger
-	doubted    bool    // a failure that it reports may be the farm's
-	repeats    bool    // its report may have been counted before it was adopted
-	onSuspect  bool    // its builder had faulted before it began
+	proposed  bool // its result or failure is on the way into the ledger
+	stopping  bool // its stop is on the way into the ledger
+	doubted   bool // a failure that it reports may be the farm's
+	repeats   bool // its report may have been counted before it was adopted
+	onSuspect bool // its builder had faulted before it began
 }
 
 func compareAttempts(a, b *attempt) int { return a.name.compare(b.name) }
@@ -122,8 +127,8 @@ func (a *attempt) occupy(slots int) {
 	}
 }
 
-// A lessor vouches for leases, adopts those of earlier leaders, and gives up on those that are lost.
-type lessor struct {
+// A leaseKeeper vouches for leases, adopts those of earlier leaders, and gives up on those that are lost.
+type leaseKeeper struct {
 	*board
 
 	signer hash.Hash
@@ -155,7 +160,7 @@ func (a *attempt) abandon() *task {
 }
 
 // lose gives up on an attempt. A builder that has died may have had no time to say that the lease arrived.
-func (ls *lessor) lose(a *attempt, died bool) {
+func (ls *leaseKeeper) lose(a *attempt, died bool) {
 	if t := a.abandon(); t != nil {
 		if a.builder.Leaving() {
 			ls.handBack(t, a)
@@ -173,11 +178,11 @@ func (ls *lessor) lose(a *attempt, died bool) {
 }
 
 // dropStuck gives up on steps that a living builder will never report.
-func (ls *lessor) dropStuck(b *builder) {
+func (ls *leaseKeeper) dropStuck(b *builder) {
 	var stuck []*attempt
 	for _, a := range b.Work.attempts {
 		// The timeout of a step that nobody has wanted yet is unknown here.
-		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !ls.takeover.unheard) && a.isStuck(ls.now) {
+		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !ls.takeover.wantsPending) && a.isStuck(ls.now) {
 			stuck = append(stuck, a)
 		}
 	}

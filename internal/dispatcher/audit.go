@@ -20,7 +20,7 @@ const (
 	maxAuditBytes    = 128 << 20
 	// slotsPerAudit bounds those that run. A pool that is smaller runs one at a time.
 	slotsPerAudit = 8
-	// calmBeforeAudit is for how long no step must have waited.
+	// calmBeforeAudit is for how long no step must have waited. A build's next steps come within that.
 	calmBeforeAudit = time.Second
 	// maxAudited bounds the memory of what has been offered in this term.
 	maxAudited = 1 << 17

@@ -6,19 +6,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Each run is compared with its likes. That tells the fleet of stragglers, and gives an overdue step a backup:
+// Each run is compared with its step's history. That tells the fleet of stragglers, and gives an overdue step a backup:
 // a second run beside the first. Invariants:
 //   - A step gets one backup at most, and a rerun none, since its result is compared.
 //   - The first result wins. A twin's failure is held until the other has ended, and its fault is passed over.
 //   - A backup takes only a slot for which no step waits, but batch steps give way to that of a higher priority.
 const (
-	// Runs whose likes take less than leastJudged are mostly noise.
+	// Runs that usually take less than leastJudged are mostly noise.
 	leastJudged = 100 * time.Millisecond
 	lateFactor  = 3
 	lateMargin  = 300 * time.Millisecond
@@ -67,18 +67,18 @@ func (a *attempt) excuse() time.Duration {
 // judge takes the time that a run has had so far, or in all.
 func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	a.checkPace(took, ended)
-	like, _ := es.likes.Times(a.task.likeKey)
-	overdue := took > 2*like.Usual+lateMargin
-	if like.Usual < leastJudged || !overdue && !ended {
+	past, _ := es.history.Times(a.task.historyKey)
+	overdue := took > 2*past.Usual+lateMargin
+	if past.Usual < leastJudged || !overdue && !ended {
 		return
 	}
-	if late := lateness(took, like); !a.isCommon(late) && (ended || !es.awaitsOtherCells(a)) {
+	if late := lateness(took, past); !a.isCommon(late) && (ended || !es.awaitsOtherCells(a)) {
 		es.Fleet.Judge(a.builder, &a.vote, late, ended)
 	}
 	if overdue {
 		a.builder.Work.overdue = es.now
-		a.builder.Work.overrun = max(a.builder.Work.overrun, min(took-like.Usual, a.crowded()))
-	} else if took < 2*like.Usual && !a.isBorrowed() {
+		a.builder.Work.overrun = max(a.builder.Work.overrun, min(took-past.Usual, a.crowded()))
+	} else if took < 2*past.Usual && !a.isBorrowed() {
 		a.noteOnTime()
 	}
 }
@@ -110,8 +110,8 @@ func (tm *term) survey(p *pool) {
 	}
 }
 
-// learnLikes keeps what a successful run says about its likes.
-func (es *estimator) learnLikes(a *attempt, report *wire.Report, result *wire.StepSucceeded) {
+// recordRun keeps what a successful run says about later runs of its step.
+func (es *estimator) recordRun(a *attempt, report *wire.Report, result *wire.StepSucceeded) {
 	if a.task == nil || a.task.spec == nil {
 		return
 	}
@@ -121,9 +121,9 @@ func (es *estimator) learnLikes(a *attempt, report *wire.Report, result *wire.St
 		took = 0
 	}
 	peak := min(report.GetPeakMemory(), step.MaxMemory)
-	es.likes.Add(a.task.likeKey, a.builder.Name, took, peak)
+	es.history.Add(a.task.historyKey, a.builder.Name, took, peak)
 	if max(took, a.task.usual) >= leastJudged || max(peak, a.task.learnt) >= smallPeak {
-		likes.Tell(result, a.task.likeKey, took, peak)
+		history.Attach(result, a.task.historyKey, took, peak)
 	}
 }
 
@@ -191,22 +191,22 @@ func (a *attempt) mayGetBackup() bool {
 
 func (wd *watchdog) isOverdue(a *attempt) bool {
 	b, took := a.builder, a.ranFor()-a.excuse()
-	like, onlyNamed := wd.likes.Times(a.task.likeKey)
+	past, onlyNamed := wd.history.Times(a.task.historyKey)
 	switch {
 	case b.IsStarved(): // it may not have had the time to say that the step began, or has ended
-		return wd.now-a.started > max(starvedPatience, 2*like.Longest)
-	case a.began == 0 || like.Runs == 0:
+		return wd.now-a.started > max(starvedPatience, 2*past.Longest)
+	case a.began == 0 || past.Runs == 0:
 		return false
-	case a.isCommon(lateness(a.ranFor(), like)) || wd.awaitsOtherCells(a): // a backup may be as slow
+	case a.isCommon(lateness(a.ranFor(), past)) || wd.awaitsOtherCells(a): // a backup may be as slow
 		return false
 	case b.Straggling():
-		return !onlyNamed && took > 2*like.Usual+lateMargin
+		return !onlyNamed && took > 2*past.Usual+lateMargin
 	case a.task.usual == 0 || b.Work.punctual >= a.started:
 		return false
-	case like.Usual < leastJudged:
-		return like.Runs >= enoughRuns && took > lateFactor*like.Longest+trivialMargin
+	case past.Usual < leastJudged:
+		return past.Runs >= enoughRuns && took > lateFactor*past.Longest+trivialMargin
 	}
-	return took > time.Duration(lateFactor+max(enoughRuns-like.Runs, 0))*like.Longest+overdueMargin
+	return took > time.Duration(lateFactor+max(enoughRuns-past.Runs, 0))*past.Longest+overdueMargin
 }
 
 // holdsUp reports whether a run that began now would still end b's path later than its steps on other builders do.
@@ -216,22 +216,22 @@ func (wd *watchdog) holdsUp(a *attempt, b *build) bool {
 			return false
 		}
 		first := other.attempts[0]
-		like, _ := wd.likes.Times(other.likeKey)
+		past, _ := wd.history.Times(other.historyKey)
 		return first.builder != a.builder && !first.builder.Straggling() &&
-			first.started+min(other.remaining, 2*like.Longest) > wd.now+a.task.remaining
+			first.started+min(other.remaining, 2*past.Longest) > wd.now+a.task.remaining
 	})
 }
 
 func (wd *watchdog) backUp(a *attempt) {
 	t := a.task
 	line := &t.pool.Work.queue
-	if _, next := line.Next(); line.WaitsAbove(wire.Batch) || next != nil && t.attended == 0 { // paced steps are not in turn
+	if _, next := line.Next(); line.WaitsAbove(wire.Batch) || next != nil && t.aboveBatch == 0 { // paced steps are not in turn
 		return
 	}
 	if !t.hasBuild(func(b *build) bool { return wd.holdsUp(a, b) }) {
 		return
 	}
-	share := t.keenest().shareIn(t.pool)
+	share := t.topBuild().shareIn(t.pool)
 	chosen := wd.idleFor(t)
 	if chosen == nil {
 		if chosen = wd.slots.room.preempt(t, share); chosen == nil {
@@ -264,7 +264,7 @@ func (wd *watchdog) idleFor(t *task) *builder {
 	options := wd.options(t)
 	options.Suits = func(candidate *placement.Builder) bool {
 		b := wd.Fleet.Named(candidate.Name)
-		return b != nil && t.startsOn(b) && t.mayBackUpOn(b) && !wd.isShyOf(t, b)
+		return b != nil && t.startsOn(b) && t.mayBackUpOn(b) && !wd.mustAvoid(t, b)
 	}
 	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
 	if free < 0 {

@@ -8,41 +8,44 @@ import (
 )
 
 // A bad builder always has a free slot, so it would use up a step's tries while a sound one is busy. So a further
-// try that one builder spoils does not count while another that could run the step has spoiled fewer. The step then
+// try that one builder loses does not count while another that could run the step has lost fewer. The step then
 // waits for that one, for a time that doubles, since the first may have recovered.
 const (
-	shortestShyness = 5 * time.Second
-	longestShyness  = 10 * time.Minute
+	// The first wait is about the time in which a silent builder is given up. The last is long enough
+	// that a broken builder costs a step few runs an hour.
+	shortestAvoidance = 5 * time.Second
+	longestAvoidance  = 10 * time.Minute
 )
 
+// A blame is what a task remembers of the builders that did not see it through.
 type blame struct {
-	spoilers  []*builder // one for each attempt that was lost, killed or handed back
-	shyness   time.Duration
-	shyUntil  time.Duration
-	unreached struct { // the leases in a row that never arrived
+	lostOn     []*builder    // one for each attempt that was lost, killed or handed back
+	avoidFor   time.Duration // the latest wait for a builder that has lost it less often; at most longestAvoidance
+	avoidUntil time.Duration // when that wait ends
+	unreached  struct {      // the leases in a row that never arrived
 		count int
 		time  time.Duration
 	}
 }
 
-func (t *task) spoiledBy(b *builder) (attempts int) {
-	for _, spoiler := range t.spoilers {
-		attempts += count(spoiler == b)
+func (t *task) lossesOn(b *builder) (attempts int) {
+	for _, lost := range t.lostOn {
+		attempts += count(lost == b)
 	}
 	return attempts
 }
 
 // isUntroubled reports whether any builder is as good for t as any other, for all that its own runs have shown.
-func (t *task) isUntroubled() bool { return len(t.spoilers) == 0 && len(t.failedOn) == 0 }
+func (t *task) isUntroubled() bool { return len(t.lostOn) == 0 && len(t.failedOn) == 0 }
 
-// leastTried returns, of the builders that could run t and have spoiled it least, the one that can start it soonest; or nil.
+// leastTried returns, of the builders that could run t and have lost it least often, the one that can start it soonest; or nil.
 func (t *task) leastTried() (best *builder) {
 	if t.pool == nil {
 		return nil
 	}
-	fewest := len(t.spoilers) + 1
+	fewest := len(t.lostOn) + 1
 	for _, b := range t.pool.Members {
-		spoiled := t.spoiledBy(b)
+		spoiled := t.lossesOn(b)
 		if !b.Size().Holds(t.size()) || spoiled > fewest {
 			continue
 		}
@@ -53,32 +56,32 @@ func (t *task) leastTried() (best *builder) {
 	return best
 }
 
-// countsAgainst notes that b has spoiled an attempt, and reports whether that uses up one of the step's tries.
+// countsAgainst notes that b has lost an attempt, and reports whether that uses up one of the step's tries.
 func (tm *term) countsAgainst(t *task, b *builder) bool {
 	other := t.leastTried()
-	counts := other == nil || t.spoiledBy(other) >= t.spoiledBy(b)
-	if t.spoilers = append(t.spoilers, b); counts {
+	counts := other == nil || t.lossesOn(other) >= t.lossesOn(b)
+	if t.lostOn = append(t.lostOn, b); counts {
 		return true
 	}
-	t.shyness = min(max(2*t.shyness, shortestShyness), longestShyness)
-	t.shyUntil = tm.now + t.shyness
+	t.avoidFor = min(max(2*t.avoidFor, shortestAvoidance), longestAvoidance)
+	t.avoidUntil = tm.now + t.avoidFor
 	return false
 }
 
-// isShyOf reports whether t should for now rather wait for another builder than run on b.
-func (tm *term) isShyOf(t *task, b *builder) bool {
+// mustAvoid reports whether t should for now rather wait for another builder than run on b.
+func (tm *term) mustAvoid(t *task, b *builder) bool {
 	if t.keepsOff(b) || t.awaitsLastTry() {
 		return true
 	}
-	if tm.now >= t.shyUntil || !slices.Contains(t.spoilers, b) {
+	if tm.now >= t.avoidUntil || !slices.Contains(t.lostOn, b) {
 		return false
 	}
 	other := t.leastTried()
-	return other != nil && t.spoiledBy(other) < t.spoiledBy(b)
+	return other != nil && t.lossesOn(other) < t.lossesOn(b)
 }
 
 // neverArrived says nothing about a step. But if no lease gets through, the step has no builder.
-func (ls *lessor) neverArrived(t *task, a *attempt) {
+func (ls *leaseKeeper) neverArrived(t *task, a *attempt) {
 	ls.Fleet.DoubtLink(a.builder)
 	u := &t.unreached
 	u.count, u.time = u.count+1, u.time+ls.now-a.started

@@ -15,20 +15,22 @@ type board struct {
 	term
 
 	tasks            taskTable
-	bySpec           map[*step.Task]*task // see joining.go
+	bySpec           map[*step.Task]*task // a quicker way to the tasks that several builds want
 	waiting, running int                  // of the tasks
-	builds           map[string]*build
-	attended         int     // those of them that are above batch
-	storing          []*task // see activity.go
-	buildSerial      uint64  // of the latest
-	toAnswer         []*build
-	orphans          []*task // adopted from an earlier leader, oldest first
-	toDecline        []*task // of loans, that are parked
-	borrowings       borrowings
-	servers          map[server]*serverLine // see fetches.go
-	restartedAny     bool                   // some build has started again on another image; until then none has delays
-	takeover         takeover
-	counts           counts
+	storing          []*task              // all whose runs have left their slots, and some that had by the last tick
+	orphans          []*task              // adopted from an earlier leader, oldest first
+	toDecline        []*task              // of loans, that are parked
+
+	builds       map[string]*build // the unfinished ones, by id
+	aboveBatch   int               // those of them whose priority is above batch
+	buildSerial  uint64            // of the latest
+	toAnswer     []*build          // that have answers for the next Flush
+	restartedAny bool              // some build has started again on another image; until then none has delays
+
+	borrowings borrowings
+	servers    map[server]*serverLine // at which fetches have places, or wait for one
+	takeover   takeover
+	counts     counts
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -36,7 +38,7 @@ type board struct {
 func (bd *board) AddBuild(id, user string, priority wire.Priority, inherited bool) {
 	bd.builds[id] = bd.newBuild(id, user, inherited)
 	bd.builds[id].priority = priority
-	bd.attended += count(priority > wire.Batch)
+	bd.aboveBatch += count(priority > wire.Batch)
 }
 
 // Backdate has the steps that are leased for a build stamp their outputs with a period, unless that is 0.
@@ -55,7 +57,7 @@ func (bd *board) DropBuild(id string) {
 		return
 	}
 	delete(bd.builds, id)
-	bd.attended -= count(b.priority > wire.Batch)
+	bd.aboveBatch -= count(b.priority > wire.Batch)
 	b.dropped = true
 	for name := range b.bookings {
 		b.cancelBooking(name)
@@ -67,7 +69,7 @@ func (bd *board) DropBuild(id string) {
 		t.countWaiter(b, -1)
 		bd.release(b, t)
 	}
-	bd.renounce(b)
+	bd.releaseHandedOver(b)
 	b.tasks, b.shares, b.started, b.parked = nil, nil, nil, nil
 }
 
@@ -204,7 +206,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 	t.countWaiter(b, 1)
 	b.tasks = append(b.tasks, t)
 	for _, a := range t.attempts {
-		if t.needed == 1 { // adopted or bequeathed, and so far nobody's
+		if t.needed == 1 { // adopted or handed over, and so far nobody's
 			a.charge(b.shareIn(t.pool))
 		}
 		if t.needed == 1 || a.owner == nil || b.priority > a.owner.priority {
@@ -234,7 +236,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 }
 
 func (t *task) countWaiter(b *build, change int) {
-	t.needed, t.attended = t.needed+change, t.attended+change*count(b.priority > wire.Batch)
+	t.needed, t.aboveBatch = t.needed+change, t.aboveBatch+change*count(b.priority > wire.Batch)
 }
 
 // setState keeps the counts that depend on a task's state.

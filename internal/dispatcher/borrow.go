@@ -81,7 +81,7 @@ func (bd *board) ask(t *task, terms message.LoanTerms) {
 // triedOn returns the builders on which t has failed or was lost, once for each time.
 func (t *task) triedOn() []string {
 	names := slices.Clone(t.failedOn)
-	for _, b := range t.spoilers {
+	for _, b := range t.lostOn {
 		names = append(names, b.Name)
 	}
 	return names
@@ -153,7 +153,7 @@ func (d *Dispatcher) sendRequests() {
 		}
 		switch lender := d.chooseLender(t); {
 		case lender != nil:
-			d.request(t, lender, t.keenest())
+			d.request(t, lender, t.topBuild())
 		case w.terms != message.InLine || !d.isHeldElsewhere(t):
 			d.takeBack(t)
 		default: // the next Tick lists it again
@@ -172,7 +172,7 @@ func (d *Dispatcher) chooseLender(t *task) (best *peer) {
 			t.borrowing.terms == message.ForRetry && !untried {
 			continue
 		}
-		rank := 1 + 2*count(untried) + count(p.offerFor(t, t.keenest().priority) != nil)
+		rank := 1 + 2*count(untried) + count(p.offerFor(t, t.topBuild().priority) != nil)
 		if rank > bestRank {
 			bestRank, lots = rank, 0
 		}
@@ -211,8 +211,8 @@ func (bd *board) claimFor(t *task, name leaseName, b *build) message.LoanRequest
 		Name: name.wire(), Task: t.spec, Remaining: t.remaining, Build: b.id, User: b.user, Priority: b.priority,
 		Stops: bd.counts.of[t.id].stops, NoBackup: t.backedUp || t.rerun,
 	}
-	if keenest := t.keenest(); keenest != nil {
-		request.Priority = keenest.priority
+	if topBuild := t.topBuild(); topBuild != nil {
+		request.Priority = topBuild.priority
 	}
 	return request
 }
@@ -221,7 +221,7 @@ func (bd *board) claimFor(t *task, name leaseName, b *build) message.LoanRequest
 func (bd *board) reclaim(a *attempt, b *build) {
 	if p := a.builder.Work.lender; p != nil && a.task != nil && b != nil && a.slots > 0 {
 		claim := bd.claimFor(a.task, a.name, b)
-		if bd.takeover.unheard && !bd.gave(a.name) { // a keener build may yet want it
+		if bd.takeover.wantsPending && !bd.gave(a.name) { // a build of a higher priority may yet want it
 			claim.Stops = MaxPreemptions
 		}
 		p.message().Claims = append(p.message().Claims, claim)
@@ -251,7 +251,7 @@ func (d *Dispatcher) reviewRequests() {
 		switch w := t.borrowing; {
 		case w == nil || t.needed == 0:
 		case t.state != asking:
-			if w.queued && (w.build.dropped || t.keenest().priority != w.build.priority || d.isStuckAtLender(t)) {
+			if w.queued && (w.build.dropped || t.topBuild().priority != w.build.priority || d.isStuckAtLender(t)) {
 				t.endBorrowing()
 			}
 		case w.lender == nil && w.terms == message.InLine && d.settle(t):
@@ -259,7 +259,7 @@ func (d *Dispatcher) reviewRequests() {
 		case w.lender == nil:
 			d.borrowings.unsent = append(d.borrowings.unsent, t)
 		case !w.queued:
-		case w.build.dropped || t.keenest().priority != w.build.priority:
+		case w.build.dropped || t.topBuild().priority != w.build.priority:
 			d.askAgain(t)
 		case w.terms == message.ForRetry:
 			if d.mayRetryHere(t) {
@@ -278,7 +278,7 @@ func (d *Dispatcher) reviewRequests() {
 			}
 			if lender != nil && lender != w.lender {
 				d.askAgain(t)
-				d.request(t, lender, t.keenest())
+				d.request(t, lender, t.topBuild())
 			}
 		}
 	}
@@ -308,7 +308,7 @@ func (d *Dispatcher) askAgain(t *task) {
 // mayRetryHere takes a step that waits for an untried builder of another cell. One that has lost it may have recovered.
 func (tm *term) mayRetryHere(t *task) bool {
 	return t.hasUntried() || len(t.failedOn) == 0 && t.pool.Holds(t.need) && hasSpare(t.pool) &&
-		tm.now >= max(t.shyUntil, t.borrowing.since+shortestShyness)
+		tm.now >= max(t.avoidUntil, t.borrowing.since+shortestAvoidance)
 }
 
 func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
@@ -389,8 +389,8 @@ func (d *Dispatcher) takeGrant(p *peer, grant message.Grant) {
 		d.noteBackup(t.attempts[0])
 	}
 	turn, room := w.build, fleet.Size{Slots: grant.Slots, Memory: grant.Memory}
-	if keenest := t.keenest(); turn.dropped || keenest.priority > turn.priority {
-		turn = keenest
+	if topBuild := t.topBuild(); turn.dropped || topBuild.priority > turn.priority {
+		turn = topBuild
 	}
 	d.leaseAs(w.name, t, turn.shareIn(t.pool), d.guest(p, grant.Builder, grant.State), room, false)
 	if turn != w.build {
@@ -430,7 +430,7 @@ func (p *peer) guestNamed(name string) *builder {
 	return nil
 }
 
-// maxGuests bounds those that a cell remembers, so that steps know which of them have spoiled an attempt.
+// maxGuests bounds those that a cell remembers, so that steps know which of them have lost an attempt.
 const maxGuests = 1 << 14
 
 func (tm *term) guest(p *peer, name string, state *wire.BuilderState) *builder {

@@ -20,18 +20,19 @@ const (
 
 type builder = fleet.Builder[builderWork, poolWork]
 
+// builderWork is what the dispatcher keeps for one builder.
 type builderWork struct {
-	attempts    map[leaseName]*attempt
-	short       int // of the steps that use its slots, those that shortStep chose
-	reservation reservation
-	fallen      *cohort             // the latest
-	punctual    time.Duration       // when the latest of its runs that ended on time was leased
-	overdue     time.Duration       // when one was last seen to have taken over twice its usual time
-	overrun     time.Duration       // see that type
-	received    uint64              // the serial of the latest lease of this epoch that it has
-	lender      *peer               // if it is a guest, which stands for that cell's builder
-	loans       map[leaseName]*loan // for which it keeps room
-	state       *wire.BuilderState  // its latest, if there are other cells
+	attempts    map[leaseName]*attempt // until their reports are acknowledged
+	short       int                    // of the steps that use its slots, those that shortStep chose
+	reservation reservation            // zero unless it is kept for a wide step
+	fallen      *cohort                // the steps that it last lost together
+	punctual    time.Duration          // when the latest of its runs that ended on time was leased, or 0
+	overdue     time.Duration          // when one was last seen to have taken over twice its usual time
+	overrun     time.Duration          // the most that a run has lately lost while its processors were full
+	received    uint64                 // the serial of the latest lease of this epoch that it has
+	lender      *peer                  // if it is a guest, which stands for that cell's builder
+	loans       map[leaseName]*loan    // for which it keeps room
+	state       *wire.BuilderState     // its latest, if there are other cells
 }
 
 func attemptsOn(b *builder) []*attempt {
@@ -116,21 +117,21 @@ func (d *Dispatcher) takeNews(b *builder, message *wire.BuilderMessage, repeated
 	}
 }
 
-// An employer is the dispatcher as its fleet.Employer.
-type employer struct{ *Dispatcher }
+// An workSource is the dispatcher as its fleet.WorkSource.
+type workSource struct{ *Dispatcher }
 
-func (e employer) Propose(fact *wire.Fact) { e.propose(fact) }
-func (e employer) Leases(b *builder) int   { return len(b.Work.attempts) + len(b.Work.loans) }
-func (e employer) Inspect(b *builder)      { e.dropStuck(b) }
-func (e employer) Widened(p *pool)         { e.unpark(p); e.welcomeRoamers(p) }
+func (e workSource) Propose(fact *wire.Fact) { e.propose(fact) }
+func (e workSource) Leases(b *builder) int   { return len(b.Work.attempts) + len(b.Work.loans) }
+func (e workSource) Inspect(b *builder)      { e.dropStuck(b) }
+func (e workSource) Widened(p *pool)         { e.unpark(p); e.welcomeRoamers(p) }
 
-func (e employer) InUse(p *pool) bool {
+func (e workSource) InUse(p *pool) bool {
 	return p.Work.tasks > 0 || !p.Work.queue.Empty() || !p.Work.guesses.line.Empty()
 }
 
-func (e employer) Waited(p *pool) time.Duration {
+func (e workSource) Waited(p *pool) time.Duration {
 	since := e.now
-	if _, t := p.Work.queue.Next(); t != nil && t.attended > 0 { // batch steps wait long by design
+	if _, t := p.Work.queue.Next(); t != nil && t.aboveBatch > 0 { // batch steps wait long by design
 		since = t.enqueued
 	}
 	for _, b := range p.Work.reserving {
@@ -139,9 +140,9 @@ func (e employer) Waited(p *pool) time.Duration {
 	return e.now - since
 }
 
-func (e employer) Left(b *builder, p *pool) { e.giveUp(p, b) }
+func (e workSource) Left(b *builder, p *pool) { e.giveUp(p, b) }
 
-func (e employer) Lost(b *builder, died bool) {
+func (e workSource) Lost(b *builder, died bool) {
 	for _, a := range attemptsOn(b) {
 		e.lose(a, died)
 	}
@@ -150,7 +151,7 @@ func (e employer) Lost(b *builder, died bool) {
 
 // Starving takes nothing from b, which may start a step before it can say that it has the lease.
 // But a step that fails there may do so for want of a processor.
-func (e employer) Starving(b *builder) {
+func (e workSource) Starving(b *builder) {
 	for a := range occupants(b) {
 		a.doubted = true
 	}
@@ -159,7 +160,7 @@ func (e employer) Starving(b *builder) {
 // Recall leaves the choice to the builder, which alone knows whether a step has started. But if outputs fill its
 // link, its answer would wait behind them. Then the steps that are quicker to run again than to wait for are taken from it,
 // provided that the link is at fault.
-func (e employer) Recall(b *builder) {
+func (e workSource) Recall(b *builder) {
 	attempts := attemptsOn(b)
 	wanted := slices.ContainsFunc(attempts, func(a *attempt) bool { return a.task != nil && !a.proposed })
 	uploadsStay := wanted && b.SlowUploads() && !e.Fleet.LinkIsAtFault(b)

@@ -8,32 +8,32 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A tally says how many of a step's runs have come to nothing.
-type tally struct {
+// A runCounts says how many of a step's runs have come to nothing.
+type runCounts struct {
 	route                    route.Key
 	stops, failed, handBacks int
 	failedOn                 []string
 }
 
-func (t tally) isZero() bool { return t.stops+t.failed+t.handBacks == 0 }
+func (t runCounts) isZero() bool { return t.stops+t.failed+t.handBacks == 0 }
 
-// counts are the tallies that the ledger keeps, so that no failover starts one again.
+// counts are those that the ledger keeps, so that no failover starts one again.
 type counts struct {
-	of         map[step.ID]tally   // as last proposed
-	unrecorded map[uint64]*attempt // that were stopped or have failed, by proposal
-	recorded   []*attempt          // see settleFailures
-	inherited  []step.ID           // until it is known which of them builds still want
+	of         map[step.ID]runCounts // as last proposed
+	unrecorded map[uint64]*attempt   // that were stopped or have failed, by proposal
+	recorded   []*attempt            // see settleFailures
+	inherited  []step.ID             // until it is known which of them builds still want
 }
 
 // inheritCounts takes the rows of this cell's steps.
 func inheritCounts(config Config) counts {
-	c := counts{of: map[step.ID]tally{}, unrecorded: map[uint64]*attempt{}}
+	c := counts{of: map[step.ID]runCounts{}, unrecorded: map[uint64]*attempt{}}
 	for _, row := range config.Stops {
 		id, key := wire.ToDigest(row.GetId()), route.Key(row.GetRoute())
 		if config.Routes.CellOf(key, id) != config.Cell {
 			continue
 		}
-		c.of[id] = tally{key, int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks()), row.GetFailedOn()}
+		c.of[id] = runCounts{key, int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks()), row.GetFailedOn()}
 		c.inherited = append(c.inherited, id)
 	}
 	return c
@@ -41,7 +41,7 @@ func inheritCounts(config Config) counts {
 
 // noteCounts takes a task's failed runs and hand-backs, and some more stops. proposeCounts must follow.
 func (bd *board) noteCounts(t *task, stops int) {
-	bd.counts.of[t.id] = tally{bd.routeOf(t), bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn}
+	bd.counts.of[t.id] = runCounts{bd.routeOf(t), bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn}
 	if t.spec == nil {
 		bd.counts.inherited = append(bd.counts.inherited, t.id)
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -38,7 +38,7 @@ type Config struct {
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
 	Stops          []*wire.StepStopped
-	Likes          *likes.Table // nil if it has seen no run
+	History        *history.Table // nil if it has seen no run
 	// Roster returns the builders of all cells, as the ledger has them now.
 	Roster func() []*wire.BuilderSeen
 	// Recorded returns the entry of each step, or nil where the trace has none. None of them had one at the ledger
@@ -65,7 +65,7 @@ type Effects struct {
 type Dispatcher struct {
 	*board
 	*restarter
-	*lessor
+	*leaseKeeper
 	*recorder
 	*estimator
 	*pacer
@@ -93,18 +93,18 @@ func New(config Config) *Dispatcher {
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
 	bd.takeover.earlier, bd.takeover.failures = maps.Clone(bd.counts.of), map[taskKey]lateFailure{}
-	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
+	ls := &leaseKeeper{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
 	rc := &recorder{board: bd, proposals: map[uint64]*attempt{}}
 	es := &estimator{board: bd, placer: placement.New(), meanRun: time.Second}
-	es.likes = cmp.Or(config.Likes, new(likes.Table))
+	es.history = cmp.Or(config.History, new(history.Table))
 	pc, pr := &pacer{es, rc}, &preemptor{es}
 	as := &assigner{es, ls, pc, pr}
 	d := &Dispatcher{
-		board: bd, restarter: &restarter{bd}, lessor: ls, recorder: rc, estimator: es, pacer: pc, preemptor: pr, assigner: as,
+		board: bd, restarter: &restarter{bd}, leaseKeeper: ls, recorder: rc, estimator: es, pacer: pc, preemptor: pr, assigner: as,
 		watchdog: &watchdog{es, as}, auditor: &auditor{board: bd, slots: as}, inspector: &inspector{bd, pc},
 		speculator: &speculator{assigner: as}, quotas: map[quotaKey]*quota{},
 	}
-	d.Fleet = fleet.New(config.Cell, employer{d}, as.placer, config.Images, config.Roster)
+	d.Fleet = fleet.New(config.Cell, workSource{d}, as.placer, config.Images, config.Roster)
 	return d
 }
 
@@ -124,7 +124,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.awaitRestarting(p)
 		d.failParked(p)
 		d.startAudits(p)
-		d.adjustHaste(p)
+		d.adjustSpeedup(p)
 		if wakePaced(p); everySecond {
 			d.relieveStarved(p)
 		}

@@ -30,7 +30,7 @@ func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
 	}
 	t.failed = max(t.failed, a.failedRuns+1) // the last leader may have counted it
 	failure.ID, failure.Builder, failure.FailedRuns = t.id, a.builder.Name, t.failed-1
-	if (bd.takeover.unheard || !bd.gave(a.name)) && !t.tentative {
+	if (bd.takeover.wantsPending || !bd.gave(a.name)) && !t.tentative {
 		bd.takeover.noteFailure(t, failure, bd.now)
 	}
 	waiters := t.waiters()
@@ -117,7 +117,7 @@ func (bd *board) answerLate(b *build, want step.Want) bool {
 
 // settleFailures acknowledges the recorded failures, and lets their steps run again.
 func (bd *board) settleFailures() {
-	if bd.takeover.unheard && bd.now < orphanWait {
+	if bd.takeover.wantsPending && bd.now < orphanWait {
 		return
 	}
 	for _, a := range bd.counts.recorded {

@@ -50,7 +50,7 @@ func TestAFailureDuringAFailoverReachesTheBuildThatAsksLast(t *testing.T) {
 		b := f.addBuilder("b", 1)
 		f.submit("last", "u", withAttempts(1))
 		f.elect()
-		f.SetUnheard(true)
+		f.SetWantsPending(true)
 		f.connect(b, failure(f.take(b)))
 		f.AddBuild("first", "u", wire.Normal, first.inherited)
 		f.Want("first", []step.Want{withAttempts(first.attempts)})
@@ -58,7 +58,7 @@ func TestAFailureDuringAFailoverReachesTheBuildThatAsksLast(t *testing.T) {
 		f.wantStarted("s") // or else its entry could be a hit for the other
 		f.submit("last", "u", withAttempts(1))
 		f.wantAnswers("last", step.StepFailed)
-		f.SetUnheard(false)
+		f.SetWantsPending(false)
 		if f.pass(tick); len(b.running)+len(f.answers["first"]) != 1 {
 			t.Fatalf("with %v, the first build has neither a run nor an answer", first)
 		}

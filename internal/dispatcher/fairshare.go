@@ -20,12 +20,13 @@ import (
 //   - No step is stopped that the starved user needs, or that a build of a higher priority does.
 //   - A lower priority that is within its floor loses nothing.
 const (
+	// starvedAfter is what the manual promises. Most waits end sooner by themselves, and a stop throws work away.
 	starvedAfter = 30 * time.Second
 	// Cells hear of each other's stops a second late, so those in which users are hungry take turns, in the order of
 	// their numbers. Otherwise they could together take a user's every slot.
 	cellsTurn, mostTurns = 2 * time.Second, 5
 	longestHunger        = starvedAfter + mostTurns*cellsTurn
-	// starvedAtLender is how long a step waits for another cell to make room for it.
+	// starvedAtLender is how long a step waits for another cell to make room for it. That cell looks once a second.
 	starvedAtLender = 5 * time.Second
 )
 
@@ -111,7 +112,7 @@ func (as *assigner) relieveStarved(p *pool) {
 		p.Work.hungry = nil
 		return
 	}
-	w := &shareWarrant{preemptor: as.room}
+	w := &sharePolicy{preemptor: as.room}
 	w.count(p)
 	starved := as.findStarved(p, w.holdings)
 	if len(starved) == 0 {
@@ -124,7 +125,7 @@ func (as *assigner) relieveStarved(p *pool) {
 }
 
 // relieve reports whether it has started a starved build's next step in the place of others.
-func (as *assigner) relieve(c claimer, w *shareWarrant) bool {
+func (as *assigner) relieve(c claimer, w *sharePolicy) bool {
 	t, s := c.next(), c.share
 	p, user := s.Build.pool, s.User()
 	if t == nil || !s.Build.starved || !p.Holds(t.need) {
@@ -132,7 +133,7 @@ func (as *assigner) relieve(c claimer, w *shareWarrant) bool {
 	}
 	as.move(t, p)
 	as.describe(t)
-	hasRoom := func(b *builder) bool { return t.fits(b) && !as.isShyOf(t, b) }
+	hasRoom := func(b *builder) bool { return t.fits(b) && !as.mustAvoid(t, b) }
 	wait, hungry := p.Work.hungry[user]
 	// The first step may be wider than a fair share, or it could never run.
 	first := hungry && w.of[user.Name] == 0 && as.now-wait.since >= as.patienceIn(p)
@@ -180,8 +181,8 @@ func (bd *board) askForStarved(t *task, s *share, farm *holdings) {
 	}
 }
 
-// A shareWarrant covers the steps of users who are beyond a fair share.
-type shareWarrant struct {
+// A sharePolicy covers the steps of users who are beyond a fair share.
+type sharePolicy struct {
 	*preemptor
 	*holdings                       // in the whole farm
 	own       *holdings             // in this cell
@@ -190,12 +191,12 @@ type shareWarrant struct {
 	first     bool // its user has waited starvedAfter for this step, which may take others below their shares
 }
 
-func (w *shareWarrant) count(p *pool) {
+func (w *sharePolicy) count(p *pool) {
 	w.own = holdingsIn(p)
 	w.holdings = w.withPeers(w.own, p)
 }
 
-func (w *shareWarrant) list(p *pool) {
+func (w *sharePolicy) list(p *pool) {
 	w.running = map[string][]*attempt{}
 	for _, b := range p.Members {
 		for a := range occupants(b) {
@@ -210,7 +211,7 @@ func (w *shareWarrant) list(p *pool) {
 }
 
 // builderFor returns a builder on which t would find room, with the youngest step of whoever holds the most; or nil.
-func (w *shareWarrant) builderFor(t *task) *builder {
+func (w *sharePolicy) builderFor(t *task) *builder {
 	users := slices.SortedFunc(maps.Keys(w.running), func(a, b string) int {
 		return cmp.Or(cmp.Compare(w.of[b], w.of[a]), cmp.Compare(a, b))
 	})
@@ -231,14 +232,14 @@ func (w *shareWarrant) builderFor(t *task) *builder {
 	return nil
 }
 
-func (w *shareWarrant) rank(a *attempt) int {
+func (w *sharePolicy) rank(a *attempt) int {
 	if a.share == nil {
 		return 0
 	}
 	return w.of[a.share.User().Name]
 }
 
-func (w *shareWarrant) allows(a *attempt, chosen []*attempt) bool {
+func (w *sharePolicy) allows(a *attempt, chosen []*attempt) bool {
 	if a.share == nil || !w.hasStopLeft(a) || w.mayBeClaimed(a) {
 		return false
 	}

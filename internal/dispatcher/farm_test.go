@@ -12,7 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -35,7 +35,7 @@ type farm struct {
 	stops      []*wire.StepStopped
 	told       []string        // the builds of each recorded failure
 	sample     []content.Mount // that generators offer
-	follower   *likes.Table
+	follower   *history.Table
 	results    []*wire.Fact // proposed, not yet applied
 	answers    map[string][]*step.Answer
 	started    []string // step names, in the order of their leases
@@ -71,9 +71,9 @@ func (f *farm) elect() {
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: message.Epoch{Term: f.term}, LeaseKey: []byte("key"), Recorded: f.recorded,
 		Roster: f.seen,
-		Stops:  f.stops, Likes: f.follower, KeepsFailure: func(string, bool) bool { return true },
+		Stops:  f.stops, History: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
-	f.follower = new(likes.Table)
+	f.follower = new(history.Table)
 }
 
 func (f *farm) recorded(ids []step.ID, absentAt uint64) (entries []*step.Entry, err error) {
@@ -143,7 +143,7 @@ func (f *farm) commit() {
 		if f.trace[entry.ID] == nil {
 			f.trace[entry.ID] = entry
 		}
-		f.follower.Hear(fact.GetStepSucceeded())
+		f.follower.AddRecorded(fact.GetStepSucceeded())
 		f.Applied(fact, f.trace[entry.ID])
 	}
 	f.results = nil

@@ -143,7 +143,7 @@ func (bd *board) failFetch(t *task, a *attempt, tried []byte, failure *step.Fail
 			bd.failOne(w.build, t, failure)
 		}
 	}
-	if next := t.keenest(); next != nil && t.state != ended {
+	if next := t.topBuild(); next != nil && t.state != ended {
 		t.spec = t.fetch.wants[next]
 		bd.leaveServer(t)
 	}

@@ -223,7 +223,7 @@ func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
 	return members
 }
 
-// offerOwner makes b the owner of t's attempts, where it is keener than theirs.
+// offerOwner makes b the owner of t's attempts, where its priority is above that of theirs.
 func (bd *board) offerOwner(t *task, b *build) {
 	for _, a := range t.attempts {
 		if a.owner == nil || b.priority > a.owner.priority {

@@ -14,8 +14,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A history plays random events. Its wants come either in groups or one by one.
-type history struct {
+// A playthrough plays random events. Its wants come either in groups or one by one.
+type playthrough struct {
 	*farm
 	random    *rand.Rand
 	inGroups  bool
@@ -25,8 +25,8 @@ type history struct {
 	said      strings.Builder
 }
 
-func newHistory(t *testing.T, seed uint64, inGroups bool) *history {
-	r := &history{farm: newFarm(t), random: rand.New(rand.NewPCG(seed, 0)), inGroups: inGroups}
+func newPlaythrough(t *testing.T, seed uint64, inGroups bool) *playthrough {
+	r := &playthrough{farm: newFarm(t), random: rand.New(rand.NewPCG(seed, 0)), inGroups: inGroups}
 	r.open, r.restating = map[string]map[step.ID]bool{}, map[string]bool{}
 	r.addBuilder("only", 5) // with several, the order in which a build lets go of its steps would choose among them
 	all := series("s", 30)
@@ -48,7 +48,7 @@ func newHistory(t *testing.T, seed uint64, inGroups bool) *history {
 	return r
 }
 
-func (r *history) want(id string) {
+func (r *playthrough) want(id string) {
 	g := step.GroupWant{Group: r.groups[r.random.IntN(len(r.groups))]}
 	for place, want := range g.Group.Wants {
 		if (!r.open[id][want.ID] || r.restating[id]) && r.random.IntN(8) > 0 {
@@ -62,7 +62,7 @@ func (r *history) want(id string) {
 	}
 }
 
-func (r *history) act(turn int) {
+func (r *playthrough) act(turn int) {
 	builds, b := slices.Sorted(maps.Keys(r.open)), r.builders[0]
 	switch roll := r.random.IntN(40); {
 	case roll < 5 || len(builds) == 0:
@@ -97,7 +97,7 @@ func (r *history) act(turn int) {
 }
 
 // tell notes all that can be seen from outside.
-func (r *history) tell() {
+func (r *playthrough) tell() {
 	for _, id := range slices.Sorted(maps.Keys(r.open)) {
 		var answers []string
 		for _, answer := range r.answers[id] {
@@ -121,9 +121,9 @@ func (r *history) tell() {
 
 func TestWantsInGroupsHaveTheEffectOfSingleOnes(t *testing.T) {
 	for seed := range uint64(150) {
-		single, grouped := newHistory(t, seed, false), newHistory(t, seed, true)
+		single, grouped := newPlaythrough(t, seed, false), newPlaythrough(t, seed, true)
 		for turn := range 150 {
-			for _, r := range []*history{single, grouped} {
+			for _, r := range []*playthrough{single, grouped} {
 				r.said.Reset()
 				r.act(turn)
 				r.tell()

@@ -20,7 +20,7 @@ type speculator struct {
 	toDeliver []*Guess
 }
 
-// guessesPerTick, and the pool's haste, bound the starts of guessed steps, so that they make no burst.
+// guessesPerTick, and the pool's speedup, bound the starts of guessed steps, so that they make no burst.
 const guessesPerTick = 32
 
 // A Guess is the steps of one guessed recipe.
@@ -152,8 +152,8 @@ func (sp *speculator) startGuessed(p *pool) {
 		if _, waiting := p.Work.queue.Next(); waiting != nil || sp.pace.results.ledgerIsBehind() {
 			return
 		}
-		if float64(gs.started) >= guessesPerTick*(1+p.Work.haste.extra) {
-			p.Work.haste.used = true
+		if float64(gs.started) >= guessesPerTick*(1+p.Work.speedup.extra) {
+			p.Work.speedup.used = true
 			return
 		}
 		if line.TakeFront(); line.Build.listen(want.Want) || !sp.takeover.earlier[want.ID].isZero() {

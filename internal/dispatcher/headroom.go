@@ -11,28 +11,28 @@ const (
 	// Beyond this part of their processors, builders begin to make a step's many wake-ups wait.
 	busyProcessors = 1.0 / 3
 	// The cache has no room once storing takes slowStores times as long as it does at best.
-	slowStores = 2
-	mostHaste  = 15
+	slowStores  = 2
+	mostSpeedup = 15
 )
 
-// A haste is by how much a pool's paced steps go faster than they must. It grows slowly, and shrinks fast.
-type haste struct {
+// A speedup is by how much a pool's paced steps go faster than they must. It grows slowly, and shrinks fast.
+type speedup struct {
 	extra float64
 	used  bool // since the last tick
 }
 
-func (h *haste) shorten(gap time.Duration) time.Duration {
+func (h *speedup) shorten(gap time.Duration) time.Duration {
 	h.used = true
 	return time.Duration(float64(gap) / (1 + h.extra))
 }
 
-// adjustHaste comes at each tick. Builders' figures are some ticks old, so it doubles only in a second.
-func (pc *pacer) adjustHaste(p *pool) {
+// adjustSpeedup comes at each tick. Builders' figures are some ticks old, so it doubles only in a second.
+func (pc *pacer) adjustSpeedup(p *pool) {
 	const growth = 1.07
-	if h := &p.Work.haste; h.used && pc.hasHeadroom(p) {
-		*h = haste{extra: min((1+h.extra)*growth-1, mostHaste)}
+	if h := &p.Work.speedup; h.used && pc.hasHeadroom(p) {
+		*h = speedup{extra: min((1+h.extra)*growth-1, mostSpeedup)}
 	} else {
-		*h = haste{extra: h.extra / 2}
+		*h = speedup{extra: h.extra / 2}
 	}
 }
 

@@ -68,8 +68,8 @@ func (bd *board) tellHoldings() {
 		all.Pools = append(all.Pools, told)
 	}
 	for _, p := range bd.peers {
-		if p.connected && !reflect.DeepEqual(p.toldHoldings, all) {
-			p.toldHoldings, p.message().Holdings = all, all
+		if p.connected && !reflect.DeepEqual(p.sentHoldings, all) {
+			p.sentHoldings, p.message().Holdings = all, all
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 // cell's loop more than a run of its own. So the cell names the commands that fill much of it, and the leader
 // spreads them.
 const (
+	// heatWindow is long enough that one build's burst makes no command hot, since spreading one pauses all cells.
 	heatWindow = 10 * time.Second
 	// A command is hot if, in one window, at least hotRuns of its runs have taken hotPart of the cell's slots,
 	// or of its loop.

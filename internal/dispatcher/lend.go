@@ -148,7 +148,7 @@ func (d *Dispatcher) takeRequest(p *peer, request message.LoanRequest) {
 	}
 	for _, name := range request.Avoid {
 		if b := d.Fleet.Named(name); b != nil {
-			t.spoilers, t.shyUntil = append(t.spoilers, b), d.now+shortestShyness
+			t.lostOn, t.avoidUntil = append(t.lostOn, b), d.now+shortestAvoidance
 		}
 	}
 	d.join(t, c.build, step.Want{Task: request.Task, Remaining: request.Remaining})
@@ -169,7 +169,7 @@ func (d *Dispatcher) meetsTerms(t *task, terms message.LoanTerms) bool {
 			return inLine && !other.Build.foreign
 		})
 	case message.ForRetry:
-		t.shyUntil = d.now + longestShyness // its home cell knows when it has waited long enough
+		t.avoidUntil = d.now + longestAvoidance // its home cell knows when it has waited long enough
 		return t.hasUntried()
 	case message.ForStarved:
 		if t.pool.Work.hungry == nil {
@@ -179,7 +179,7 @@ func (d *Dispatcher) meetsTerms(t *task, terms message.LoanTerms) bool {
 		return true
 	case message.ForBackup:
 		at := slices.IndexFunc(t.pool.Free, func(b *builder) bool {
-			return t.startsOn(b) && t.spoiledBy(b) == 0 && b.IsPunctual() && !b.IsStarved() && !t.pool.Overloaded()
+			return t.startsOn(b) && t.lossesOn(b) == 0 && b.IsPunctual() && !b.IsStarved() && !t.pool.Overloaded()
 		})
 		if t.backedUp = true; at >= 0 {
 			d.grant(t, s, t.pool.Free[at])
@@ -362,7 +362,7 @@ func (d *Dispatcher) learnFromLoan(room *attempt, report *wire.Report) {
 	}
 	switch t, success := room.task, report.GetSuccess(); {
 	case success != nil:
-		if b.Absolve(); t != nil && t.spec != nil {
+		if b.NoteGoodRun(); t != nil && t.spec != nil {
 			d.describe(t)
 			d.judge(room, time.Duration(success.GetTiming().GetRun())*time.Microsecond, true)
 			d.learnPlacement(room, success)

@@ -13,6 +13,7 @@ import (
 //
 // Likewise, whoever holds a slot leaves the last few free for longestHop after a step of a starved build has ended.
 const (
+	// A build wants its next step within longestHop, and an engineer's next build often follows within longestLull.
 	longestHop, longestLull = time.Second, 10 * time.Second
 	slotsPerBuild           = 4
 )
@@ -20,7 +21,7 @@ const (
 // vacate frees the slots of a run whose process has ended.
 func (pc *pacer) vacate(a *attempt) {
 	pc.noteStoring(a.task)
-	if a.occupy(0); a.task != nil && a.task.attended > 0 {
+	if a.occupy(0); a.task != nil && a.task.aboveBatch > 0 {
 		a.task.pool.Work.vacated = max(pc.now, 1)
 	}
 	if a.share != nil && a.share.Build.starved {
@@ -39,6 +40,6 @@ func (pc *pacer) lingers(t *task, s *share) bool {
 		return false
 	}
 	calm := pc.now - p.Work.vacated
-	return calm < longestHop && pc.attended > 0 && p.Work.queue.Spare(slotsPerBuild*pc.attended) <= 0 ||
+	return calm < longestHop && pc.aboveBatch > 0 && p.Work.queue.Spare(slotsPerBuild*pc.aboveBatch) <= 0 ||
 		calm < longestLull && 2*p.Work.unstoppable >= p.Slots && pc.stopsOf(t) >= MaxPreemptions
 }

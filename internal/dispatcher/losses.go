@@ -40,7 +40,9 @@ func (tm *term) fellWith(t *task, b *builder) {
 }
 
 // isLastTry counts kills too, since the step's neighbours may be what takes the memory.
-func (t *task) isLastTry() bool { return t.losses >= MaxLosses-1 || t.kills-t.hearsay >= MaxKills-1 }
+func (t *task) isLastTry() bool {
+	return t.losses >= MaxLosses-1 || t.kills-t.inferredKills >= MaxKills-1
+}
 
 // awaitsLastTry reports whether other steps have all the builders that last tries may have.
 func (t *task) awaitsLastTry() bool {
@@ -76,11 +78,11 @@ func (tm *term) seniority(b *builder) int {
 	return bits.Len64(uint64(max(tm.now-b.Born, 0) / youth))
 }
 
-// mostLasting returns, among the builders that have room for a step and have not spoiled it, the best of the most senior.
+// mostLasting returns, among the builders that have room for a step and have not lost it, the best of the most senior.
 func (tm *term) mostLasting(t *task) (best *builder) {
 	for _, b := range t.pool.Free {
 		switch {
-		case !t.fits(b) || t.keepsOff(b) || slices.Contains(t.spoilers, b):
+		case !t.fits(b) || t.keepsOff(b) || slices.Contains(t.lostOn, b):
 		case best == nil:
 			best = b
 		case b.Shunned() == best.Shunned() && tm.seniority(b) != tm.seniority(best):

@@ -13,9 +13,10 @@ import (
 //   - A user whose steps all fall into some cells is to have a fair share of the others too.
 //   - Long steps may hold all slots of one cell, while the lines of others move.
 const (
-	// otherLineAfter is how long a step has waited before that.
+	// otherLineAfter is how long a step has waited before that. Most find a slot sooner, and cost no request.
 	otherLineAfter = 500 * time.Millisecond
 	// declinedFor is how long a user's steps keep away from a cell in whose line the user has steps anyway.
+	// It is short against the 10 s over which shares must be fair.
 	declinedFor = 2 * time.Second
 	// triesPerTick bounds the requests of one pool that are likely to be of no use.
 	triesPerTick = 8

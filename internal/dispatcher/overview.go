@@ -15,7 +15,7 @@ import (
 type inLine struct {
 	waiting    int // tasks
 	first      int // none of the build's tasks before this one is waiting
-	firstGroup int // likewise
+	firstGroup int // nor has any of its groups before this one a member that is
 }
 
 func (s taskState) waiting() bool {

@@ -19,7 +19,7 @@ func (bd *board) tellOwner(a *attempt, b *build) {
 	}
 }
 
-// ownerIn returns the keenest of the unfinished builds that an origin names, or nil.
+// ownerIn returns, of the unfinished builds that an origin names, one with the highest priority, or nil.
 func (bd *board) ownerIn(origin *wire.Origin) (owner *build) {
 	for _, id := range append(slices.Clip(origin.GetBuilds()), origin.GetBuild()) {
 		if b := bd.builds[id]; b != nil && (owner == nil || b.priority > owner.priority) {
@@ -30,7 +30,7 @@ func (bd *board) ownerIn(origin *wire.Origin) (owner *build) {
 }
 
 // goByOwners deals with the adopted steps that no build has asked for, while some build has more wants to state.
-func (ls *lessor) goByOwners() {
+func (ls *leaseKeeper) goByOwners() {
 	ls.orphans = slices.DeleteFunc(ls.orphans, func(t *task) bool { return t.spec != nil || t.state == ended })
 	for _, t := range ls.orphans {
 		needed := ls.now-t.since < orphanWait

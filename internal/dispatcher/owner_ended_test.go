@@ -16,7 +16,7 @@ func TestASharedStepOutlivesAnOwnerThatEndsInAFailover(t *testing.T) {
 	f.inheritUnstated(b, "large", wire.Normal)
 	f.obey(b)
 	f.Want("large", wants("shared"))
-	f.SetUnstated(false)
+	f.SetWantsHeldBack(false)
 	f.pass(tick)
 	f.succeed(b)
 	f.wantAnswers("large", "entry")

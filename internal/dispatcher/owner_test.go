@@ -11,7 +11,7 @@ import (
 func (f *farm) inheritUnstated(b *builder, build string, priority wire.Priority) {
 	f.elect()
 	f.AddBuild(build, "u", priority, true)
-	f.SetUnstated(true)
+	f.SetWantsHeldBack(true)
 	f.connect(b)
 	f.pass(11 * time.Second)
 }

@@ -17,16 +17,20 @@ import (
 //     out nothing until all other cells have greeted it, or their time is up.
 
 // greetingPatience is how long a cell without a greeting may be taken to have builders, and running steps of this one.
+// It covers that cell's replacement, after 2 s of silence, and then its roll call, of up to 5 s.
 const greetingPatience = 10 * time.Second
 
 // A peer is another cell.
 type peer struct {
-	number                 int
-	connected              bool
-	outbox                 *message.Loans
-	called                 bool              // the present stream has had its RollCall
-	holdings, toldHoldings *message.Holdings // its own, and this cell's, on the present stream
-	late                   lateRuns          // likewise
+	number    int
+	connected bool           // there is a stream to it
+	outbox    *message.Loans // for the next Flush, or nil
+
+	// These last as long as the stream.
+	called                 bool              // it has had its RollCall
+	holdings, sentHoldings *message.Holdings // its own, and this cell's
+	late                   lateRuns
+
 	asLender
 	asHome
 }
@@ -78,7 +82,7 @@ func (d *Dispatcher) DisconnectPeer(cell int) {
 	d.loseLender(p)
 	d.loseHome(p)
 	p.connected, p.called, p.outbox = false, false, nil
-	p.holdings, p.toldHoldings, p.late = nil, nil, lateRuns{}
+	p.holdings, p.sentHoldings, p.late = nil, nil, lateRuns{}
 }
 
 // HearPeer takes the next message of the present stream to another cell.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -19,7 +19,7 @@ type estimator struct {
 	*board
 
 	placer  *placement.Placer
-	likes   *likes.Table
+	history *history.Table
 	stores  storeTimes
 	meanRun time.Duration
 	drawn   uint64 // builders, as candidates
@@ -29,8 +29,8 @@ func (es *estimator) describe(t *task) *placement.Step {
 	if t.inputs == nil {
 		name := step.FullName(t.spec.Route, t.spec.Name)
 		t.inputs = es.placer.Describe(name, string(t.spec.Command), t.spec.Inputs)
-		t.likeKey = likes.Of(name, string(t.spec.Command))
-		t.usual = es.likes.Usual(t.likeKey)
+		t.historyKey = history.Of(name, string(t.spec.Command))
+		t.usual = es.history.Usual(t.historyKey)
 		es.guessMemory(t)
 	}
 	return t.inputs
@@ -42,10 +42,10 @@ func (as *assigner) place(t *task, s *share, u urgency, ahead int) (b *builder, 
 	switch {
 	case t.awaitsLastTry():
 		return nil, true
-	case len(t.spoilers) == 0 && t.handBacks == 0:
+	case len(t.lostOn) == 0 && t.handBacks == 0:
 		b, wait = as.placeFirst(t, s, u, ahead)
 	default:
-		if b = as.mostLasting(t); b == nil && as.now < t.shyUntil {
+		if b = as.mostLasting(t); b == nil && as.now < t.avoidUntil {
 			b = t.leastTried()
 			wait = b != nil && !b.Available()
 		}
@@ -127,7 +127,7 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 		options := es.options(&task{pool: p, need: needOf(hint.Command)})
 		options.Another = options.Any() // a booking leaves the emptiest as it is
 		name := step.FullName(hint.Route, hint.Name)
-		options.Exposed = exposure(es.likes.Usual(likes.Of(name, string(hint.Command))))
+		options.Exposed = exposure(es.history.Usual(history.Of(name, string(hint.Command))))
 		b.bookings[name] = es.placer.Anticipate(es.placer.Describe(name, string(hint.Command), hint.Inputs), b.bookings[name], options)
 	}
 }
@@ -170,12 +170,12 @@ func (es *estimator) learn(a *attempt, report *wire.Report, result *wire.StepSuc
 	es.stores.add(time.Duration(timing.GetStore()) * time.Microsecond)
 	es.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - es.meanRun) / smoothing
 	if a.task != nil {
-		es.absolveFiles(a.task)
+		es.forgetFileDelays(a.task)
 	}
 	if a.share != nil {
 		a.share.Build.timing.Add(timing)
 	}
-	es.learnLikes(a, report, result)
+	es.recordRun(a, report, result)
 	if !a.isBorrowed() {
 		es.learnPlacement(a, success)
 	}

@@ -11,7 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// NoBuilderAfter is how long a step may wait for a builder that could run it, by default.
+// NoBuilderAfter is how long a step may wait for a builder that could run it, by default. It covers the restart
+// of a builder's machine, and still tells a user soon of a platform that is misspelt.
 const NoBuilderAfter = 60 * time.Second
 
 // MaxUnknownPlatforms bounds the platforms that no builder has ever had, for which one build may wait.
@@ -21,34 +22,42 @@ type pool = fleet.Pool[builderWork, poolWork]
 
 // poolWork is the steps that wait for a pool.
 type poolWork struct {
-	groups           map[*step.Group]*group
-	tasks            int // that have not ended
+	tasks            int                    // that have not ended
+	groups           map[*step.Group]*group // that have a member left
 	queue            queue.Queue[*task, *buildInPool]
-	queued           int
-	grown            bool   // that, since wakeContested last acted
+	queued           int    // the tasks in that
+	grown            bool   // queued has risen since wakeContested last acted
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
-	haste            haste
-	searched         time.Duration          // when assign last ran
-	vacated          time.Duration          // when a step above batch last ended; see linger.go
-	unstoppable      int                    // slots; likewise
-	relieved         time.Duration          // when a step of a starved build last ended; likewise
-	hungry           map[*userInPool]hunger // see fairshare.go
-	starved          []*share               // that have been found so here, and some that are no longer
-	paced            []*share               // passed over until the next tick, or until they have more steps
-	parked           []*task                // oldest first
-	delays           delays                 // since it last had none parked
-	proven           []*placement.Builder   // the latest to end a run on time: see risk.go
-	untried          int                    // members that have yet to
-	overruns         [2]overrun             // the largest of its members', but for stragglers
-	overrunElsewhere time.Duration          // the largest in other cells
-	reserving        []*builder
-	offered          bool       // it had spare slots, when other cells were last told
-	turnover         float64    // see message.Offer
-	lastTries        []*task    // all that have a builder to themselves, and some that had
-	batch            []*attempt // oldest first: see preempt.go
+	searched         time.Duration // when assign last ran
+	parked           []*task       // oldest first; some may have moved on
+	delays           delays        // since it last had none parked
+	reserving        []*builder    // that are kept for wide steps
+	lastTries        []*task       // all that have a builder to themselves, and some that had
 	guesses          guesses
 	audits           audits
+
+	// These pace the steps that have slack.
+	speedup speedup
+	paced   []*share // passed over until the next tick, or until they have more steps
+
+	// These keep priorities and fair shares.
+	batch       []*attempt             // all that could be preempted, oldest first, and some that no longer can
+	unstoppable int                    // the slots of batch steps that have had all their stops
+	vacated     time.Duration          // when a step above batch last ended, or 0
+	relieved    time.Duration          // when a step of a starved build last ended, or 0
+	hungry      map[*userInPool]hunger // the users who wait and hold no slot, as of the last second
+	starved     []*share               // that have been found so here, and some that are no longer
+
+	// These compare its builders.
+	proven           []*placement.Builder // the latest to end a run on time; at most maxProven
+	untried          int                  // members that have yet to
+	overruns         [2]overrun           // the two largest of its members', but for stragglers
+	overrunElsewhere time.Duration        // the largest in other cells
+
+	// These are for other cells.
+	offered  bool    // it had spare slots, when they were last told
+	turnover float64 // how fast its line moves, as in message.Offer
 }
 
 // refusesPlatform reports whether a want is for one unknown platform too many.

@@ -22,18 +22,18 @@ const (
 // A preemptor stops batch steps to make room.
 type preemptor struct{ *estimator }
 
-// keenest returns the build with the highest priority of those that need t, or nil.
-func (t *task) keenest() (best *build) {
+// topBuild returns the build with the highest priority of those that need t, or nil.
+func (t *task) topBuild() (best *build) {
 	for b := range t.builds {
-		if !b.dropped && (best == nil || b.isKeenerThan(best)) {
+		if !b.dropped && (best == nil || b.outranks(best)) {
 			best = b
 		}
 	}
 	return best
 }
 
-// isKeenerThan puts the older of two builds of one priority first, so that the order of waiters decides nothing.
-func (b *build) isKeenerThan(other *build) bool {
+// outranks puts the older of two builds of one priority first, so that the order of waiters decides nothing.
+func (b *build) outranks(other *build) bool {
 	return b.priority > other.priority || b.priority == other.priority && b.serial < other.serial
 }
 
@@ -67,8 +67,8 @@ func (t *task) passOn(from *build) {
 	for _, a := range t.attempts {
 		if a.share != nil && a.share.Build.build != from {
 			a.listIfBatch()
-		} else if heir := t.keenest(); heir != nil {
-			a.charge(heir.shareIn(t.pool))
+		} else if successor := t.topBuild(); successor != nil {
+			a.charge(successor.shareIn(t.pool))
 		}
 	}
 }
@@ -78,25 +78,25 @@ func (pr *preemptor) hasStopLeft(a *attempt) bool {
 	return a.task != nil && a.slots > 0 && pr.stopsOf(a.task) < MaxPreemptions
 }
 
-func (pr *preemptor) mayStop(a *attempt) bool { return pr.hasStopLeft(a) && a.task.attended == 0 }
+func (pr *preemptor) mayStop(a *attempt) bool { return pr.hasStopLeft(a) && a.task.aboveBatch == 0 }
 
-// A warrant says which attempts may be stopped to make room.
-type warrant interface {
+// A stopPolicy says which attempts may be stopped to make room.
+type stopPolicy interface {
 	// rank orders a builder's attempts: the highest is stopped first, and among equals the youngest.
 	rank(a *attempt) int
 	// allows reports whether a may be stopped as well as those that have been chosen.
 	allows(a *attempt, chosen []*attempt) bool
 }
 
-// A batchWarrant covers guessed steps, and then batch steps with up to surplus slots.
-type batchWarrant struct {
+// A batchPolicy covers guessed steps, and then batch steps with up to surplus slots.
+type batchPolicy struct {
 	*preemptor
 	surplus int
 }
 
-func (batchWarrant) rank(a *attempt) int { return count(a.task.isGuessed()) }
+func (batchPolicy) rank(a *attempt) int { return count(a.task.isGuessed()) }
 
-func (w batchWarrant) allows(a *attempt, chosen []*attempt) bool {
+func (w batchPolicy) allows(a *attempt, chosen []*attempt) bool {
 	if !w.mayStop(a) || a.task.isGuessed() {
 		return w.mayStop(a)
 	}
@@ -108,15 +108,17 @@ func (w batchWarrant) allows(a *attempt, chosen []*attempt) bool {
 }
 
 // mayBeClaimed reports whether a is adopted, and a build that has yet to state its wants may need it.
-func (pr *preemptor) mayBeClaimed(a *attempt) bool { return pr.takeover.unheard && !pr.gave(a.name) }
+func (pr *preemptor) mayBeClaimed(a *attempt) bool {
+	return pr.takeover.wantsPending && !pr.gave(a.name)
+}
 
 func mayPreempt(p *pool) bool {
 	return len(p.Work.batch) > 0 && p.Work.queue.Surplus(wire.Batch) > 0
 }
 
 // victimsOn returns the attempts on b that make room for t, or nil if that cannot be done.
-func (pr *preemptor) victimsOn(b *builder, t *task, w warrant) (victims []*attempt) {
-	if pr.leaderless || b.Pool != t.pool || b.Resting() || !b.Size().Holds(t.size()) || pr.isShyOf(t, b) ||
+func (pr *preemptor) victimsOn(b *builder, t *task, w stopPolicy) (victims []*attempt) {
+	if pr.leaderless || b.Pool != t.pool || b.Resting() || !b.Size().Holds(t.size()) || pr.mustAvoid(t, b) ||
 		len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}
@@ -142,7 +144,7 @@ func (pr *preemptor) youngestVictims(t *task, list *[]*attempt, surplus int) *bu
 	for i, tried := len(*list)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
 		if a := (*list)[i]; !pr.mayStop(a) {
 			a.listed, *list = a.listed && list != &t.pool.Work.batch, slices.Delete(*list, i, i+1)
-		} else if tried++; pr.victimsOn(a.builder, t, batchWarrant{pr, surplus}) != nil {
+		} else if tried++; pr.victimsOn(a.builder, t, batchPolicy{pr, surplus}) != nil {
 			return a.builder
 		}
 	}
@@ -160,11 +162,11 @@ func (pr *preemptor) preempt(t *task, s *share) *builder {
 	if b == nil {
 		return nil
 	}
-	return pr.clear(b, t, batchWarrant{pr, surplus})
+	return pr.clear(b, t, batchPolicy{pr, surplus})
 }
 
 // clear makes room for t on b, or on a builder that has more of its inputs, which it returns.
-func (pr *preemptor) clear(b *builder, t *task, w warrant) *builder {
+func (pr *preemptor) clear(b *builder, t *task, w stopPolicy) *builder {
 	if pr.describe(t).Heavy() {
 		options := pr.options(t)
 		options.Emptiest = &b.Builder

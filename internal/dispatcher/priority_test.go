@@ -251,7 +251,7 @@ func TestAnHeirKeepsTheRunningStepsThatItNeeds(t *testing.T) {
 	b := f.addBuilder("b", 2)
 	f.submit("old", "u", wants("same", "stale", "queued")...)
 	f.submit("new", "u")
-	f.Bequeath("old", "new")
+	f.Supersede("old", "new")
 	f.DropBuild("old")
 	f.flush()
 	f.Want("new", wants("same"))

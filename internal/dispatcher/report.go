@@ -30,7 +30,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		a.task.run.Listing = string(report.GetSuccess().GetListing())
 	}
 	if success := report.GetSuccess(); success != nil {
-		b.Absolve()
+		b.NoteGoodRun()
 		result := d.resultOf(a, success)
 		d.learn(a, report, result)
 		d.noteHeat(a.task, wire.Micros(success.GetTiming().GetRun()))
@@ -75,9 +75,9 @@ func (tm *term) dismiss(a *attempt) {
 	}
 }
 
-func (tm *term) survivesKill(t *task, b *builder, hearsay bool) bool {
+func (tm *term) survivesKill(t *task, b *builder, inferredKills bool) bool {
 	if tm.countsAgainst(t, b) {
-		t.kills, t.hearsay = t.kills+1, t.hearsay+count(hearsay)
+		t.kills, t.inferredKills = t.kills+1, t.inferredKills+count(inferredKills)
 	}
 	return t.kills < MaxKills
 }
@@ -111,7 +111,7 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 		d.handBack(t, a)
 	case cause == wire.Fault_CAUSE_IMAGE_CHANGED:
 		if d.now-a.started >= calmRun {
-			d.absolveFiles(t)
+			d.forgetFileDelays(t)
 		}
 		d.imageChanged(t, b)
 	case !stalled && cause != wire.Fault_CAUSE_BUILDER || t.pool == nil:

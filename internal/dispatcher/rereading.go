@@ -61,8 +61,8 @@ func (d delays) exceeded(p *pool, waited time.Duration) *step.Failure {
 		limit, p.Platform.Name, cmp.Or(p.Platform.LastChange, "a system directory"))
 }
 
-// absolveFiles is for a run that succeeded or lasted. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
-func (bd *board) absolveFiles(t *task) {
+// forgetFileDelays is for a run that succeeded or lasted. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
+func (bd *board) forgetFileDelays(t *task) {
 	if t.delays.byFile = nil; !bd.restartedAny { // it may have hundreds of builds
 		return
 	}

@@ -50,7 +50,7 @@ func (as *assigner) honour(p *pool, b *builder) {
 	r := b.Work.reservation
 	// Builds that have joined or left may have changed the step's size, or its priority.
 	if r.task.state != reserved || !b.Size().Holds(r.task.size()) || r.share.Build.dropped ||
-		r.task.keenest().priority != r.share.Priority() {
+		r.task.topBuild().priority != r.share.Priority() {
 		as.giveUp(p, b)
 		return
 	}
@@ -60,7 +60,7 @@ func (as *assigner) honour(p *pool, b *builder) {
 		b.Work.reservation.looks++
 		others, b.Work.reservation.looked = p.Free[from:min(from+othersPerTick, len(p.Free))], as.now
 	}
-	takes := func(b *builder) bool { return !b.Resting() && r.task.fits(b) && !as.isShyOf(r.task, b) }
+	takes := func(b *builder) bool { return !b.Resting() && r.task.fits(b) && !as.mustAvoid(r.task, b) }
 	chosen := b
 	if !takes(b) {
 		if at := slices.IndexFunc(others, takes); at >= 0 {
@@ -94,7 +94,7 @@ func (as *assigner) lendKept(p *pool) (passedOver []*share) {
 		}
 		as.describe(t)
 		lender := slices.IndexFunc(p.Work.reserving, func(b *builder) bool {
-			return t.fitsIn(b, b.Room()) && !b.Resting() && as.mayBorrow(t, s, b) && !as.isShyOf(t, b)
+			return t.fitsIn(b, b.Room()) && !b.Resting() && as.mayBorrow(t, s, b) && !as.mustAvoid(t, b)
 		})
 		if lender < 0 {
 			passedOver = append(passedOver, s)
@@ -117,8 +117,8 @@ func (as *assigner) mayBorrow(t *task, s *share, b *builder) bool {
 		(waited < lendUpwardsFor || b.Pool.Work.queue.Surplus(keeper.Priority) >= r.size.Slots):
 	case s.Priority() == keeper.Priority && s.User().Held() < keeper.Busy():
 	default:
-		like, _ := as.likes.Times(t.likeKey)
-		return waited >= max(idleFor, like.Longest) && as.isBlocked(b)
+		past, _ := as.history.Times(t.historyKey)
+		return waited >= max(idleFor, past.Longest) && as.isBlocked(b)
 	}
 	return true
 }

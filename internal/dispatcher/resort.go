@@ -9,7 +9,7 @@ func (t *task) needsOutlier(b *builder, p *pool) bool {
 	return b.Size().Holds(t.need) && !p.Platform.HoldsSoundly(t.need)
 }
 
-func (e employer) Needs(b *builder, p *pool) bool {
+func (e workSource) Needs(b *builder, p *pool) bool {
 	for a := range occupants(b) {
 		if a.task != nil && a.task.needsOutlier(b, p) {
 			return true

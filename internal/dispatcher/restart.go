@@ -29,7 +29,7 @@ func (rs *restarter) restartStranded(p *pool) {
 		}
 		for _, w := range slices.Clone(t.waiters()) {
 			b, behaviour, needs := w.build, rs.leastBehaviour(w.build, p), w.build.needsWith(t)
-			switch to := rs.refuge(t, behaviour, needs); {
+			switch to := rs.fallbackPool(t, behaviour, needs); {
 			case b.dropped || b.restarting:
 			case p.Platform.Holding(needs...) == nil:
 				rs.awaitOneImage(b, t)

@@ -23,7 +23,7 @@ func (t *task) avoids(b *builder) bool {
 // One that has lost an attempt of t is not, or t could go back and forth between it and the line for ever.
 func (t *task) hasBuilderBelow(failures int) bool {
 	serves := func(b *builder) bool {
-		return b.Size().Holds(t.size()) && !b.Sidelined() && t.failuresOn(b) < failures && t.spoiledBy(b) == 0
+		return b.Size().Holds(t.size()) && !b.Sidelined() && t.failuresOn(b) < failures && t.lossesOn(b) == 0
 	}
 	for p := range t.hosts {
 		if slices.ContainsFunc(p.Members, serves) {
@@ -47,7 +47,7 @@ func (tm *term) judgeFailures(t *task, b *builder) {
 	}
 	// Only steps with several attempts can ever be refuted, so only those speak for a builder.
 	if b.Refuted() && t.spec != nil && t.spec.Command.Handling().Retries > 0 {
-		b.Vindicate(len(others) > 0)
+		b.NotePassed(len(others) > 0)
 	}
 	t.failedOn = nil // its report may be sent again
 }

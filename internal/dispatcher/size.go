@@ -27,12 +27,12 @@ func needOf(command step.EncodedCommand) fleet.Size {
 	return fleet.Size{Slots: max(cpus, 1), Memory: command.Handling().Memory}
 }
 
-// An appetite is what is known of a step's memory.
-type appetite struct {
+// A memoryEstimate is what is known of a step's memory.
+type memoryEstimate struct {
 	least, most  int64      // that its waiting builds ask for
 	guess        int64      // from its own runs
 	doublings    int        // of that
-	learnt       int64      // a guess from its likes
+	learnt       int64      // a guess from its history
 	proven       fleet.Size // a little more memory or disk than some builder had, in the run that gave starvation
 	starvation   *step.Failure
 	starved      *attempt // that run
@@ -73,10 +73,10 @@ func (bd *board) requireAnew(t *task) {
 // hasOutgrown reports whether t's need comes of its runs, and not of a recipe.
 func (t *task) hasOutgrown() bool { return t.proven.Memory > t.least || t.proven.Disk > 0 }
 
-// guessMemory goes by the step's likes.
+// guessMemory goes by the step's history.
 func (es *estimator) guessMemory(t *task) {
 	t.learnt = 0
-	if peak := es.likes.Peak(t.likeKey); peak >= smallPeak && t.need.Memory == 0 {
+	if peak := es.history.Peak(t.historyKey); peak >= smallPeak && t.need.Memory == 0 {
 		t.learnt = peak + peak/peakMargin
 	}
 }
@@ -140,7 +140,7 @@ func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 		return true
 	}
 	es.describe(t)
-	es.likes.Add(t.likeKey, a.builder.Name, 0, peak)
+	es.history.Add(t.historyKey, a.builder.Name, 0, peak)
 	if a.memory < a.builder.Size().Memory {
 		return true
 	}

@@ -163,6 +163,6 @@ func (d *Dispatcher) borrowAt(t *task, s *share, lender *peer) {
 func (bd *board) borrowBackup(t *task) {
 	if lender := bd.lenderWithRoom(t, wire.Batch); lender != nil && t.borrowing == nil {
 		bd.borrowings.begin(t, message.ForBackup, bd.now)
-		bd.request(t, lender, t.keenest())
+		bd.request(t, lender, t.topBuild())
 	}
 }

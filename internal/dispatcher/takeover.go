@@ -9,17 +9,18 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// orphanWait is how long an adopted step runs, at least, before some build must want it.
+// orphanWait is how long an adopted step runs, at least, before some build must want it. It covers an evaluator that
+// has come to rest on a copy of the trace that lags, and costs only the slots of steps that nobody needs.
 const orphanWait = 10 * time.Second
 
 // A takeover is a new leader's adoption of the steps that builders were running.
 type takeover struct {
-	unstated  bool    // see SetUnstated
-	unheard   bool    // see SetUnheard
-	abandoned []*task // see keepForUnheard
+	wantsHeldBack bool    // some inherited build has more wants than it has had room to state
+	wantsPending  bool    // some inherited build has yet to state its wants
+	abandoned     []*task // adopted steps whose waiters have all gone, and that run on while wants are pending
 
 	// These are for the inherited builds that have yet to ask again.
-	earlier  map[step.ID]tally
+	earlier  map[step.ID]runCounts
 	failures map[taskKey]lateFailure
 	noted    time.Duration // when the latest was added
 }
@@ -39,18 +40,18 @@ func (to *takeover) handOver(t *task, resumes bool) {
 
 func (to *takeover) noteFailure(t *task, failure *step.Failure, now time.Duration) {
 	runs := t.failed + t.uncounted
-	to.earlier[t.id], to.noted = tally{failed: runs, handBacks: t.handBacks, failedOn: t.failedOn}, now
+	to.earlier[t.id], to.noted = runCounts{failed: runs, handBacks: t.handBacks, failedOn: t.failedOn}, now
 	to.failures[t.taskKey] = lateFailure{failure, runs}
 }
 
 func (to *takeover) noteHandBack(t *task, now time.Duration) {
 	if t.spec == nil {
-		to.earlier[t.id], to.noted = tally{failed: t.failed, handBacks: t.handBacks, failedOn: t.failedOn}, now
+		to.earlier[t.id], to.noted = runCounts{failed: t.failed, handBacks: t.handBacks, failedOn: t.failedOn}, now
 	}
 }
 
 // restate takes a builder's word that it is still running a lease.
-func (ls *lessor) restate(b *builder, lease *wire.Lease) {
+func (ls *leaseKeeper) restate(b *builder, lease *wire.Lease) {
 	a := b.Work.attempts[toLeaseName(lease.GetName())]
 	if a == nil {
 		if a = ls.adopt(b, lease); a == nil {
@@ -62,14 +63,14 @@ func (ls *lessor) restate(b *builder, lease *wire.Lease) {
 	if a.task == nil {
 		ls.abort(a) // again, in case the last stream lost the message
 	} else {
-		ls.tellOwner(a, a.task.keenest())
+		ls.tellOwner(a, a.task.topBuild())
 		ls.tellJoiners(a, lease.GetOrigin())
 	}
 }
 
 // adopt returns an attempt for a lease that this dispatcher does not know, or
 // nil if no leader gave it to that builder.
-func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
+func (ls *leaseKeeper) adopt(b *builder, lease *wire.Lease) *attempt {
 	key := taskKey{
 		id: wire.ToDigest(lease.GetId()), rerun: lease.GetRerun(), against: wire.ToDigest(lease.GetAgainst()),
 		audit: lease.GetAudit(), tentative: lease.GetTentative(),
@@ -107,23 +108,25 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	a.attach(t)
 	t.beginRun(b, ls.now)
 	ls.setState(t, running)
-	if keenest := t.keenest(); keenest != nil {
-		a.charge(keenest.shareIn(t.pool))
+	if topBuild := t.topBuild(); topBuild != nil {
+		a.charge(topBuild.shareIn(t.pool))
 	}
 	return a
 }
 
-// SetUnheard says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
-func (ls *lessor) SetUnheard(unheard bool) {
-	was := ls.takeover.unheard
-	if ls.takeover.unheard = unheard; was && !unheard {
+// SetWantsPending says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
+func (ls *leaseKeeper) SetWantsPending(wantsPending bool) {
+	was := ls.takeover.wantsPending
+	if ls.takeover.wantsPending = wantsPending; was && !wantsPending {
 		ls.reclaimAll()
 	}
 }
 
-// SetUnstated says whether some inherited build has more wants than it has had room to state. An adopted step that no
+// SetWantsHeldBack says whether some inherited build has more wants than it has had room to state. An adopted step that no
 // build has asked for then goes by its owner.
-func (ls *lessor) SetUnstated(unstated bool) { ls.takeover.unstated = unstated }
+func (ls *leaseKeeper) SetWantsHeldBack(wantsHeldBack bool) {
+	ls.takeover.wantsHeldBack = wantsHeldBack
+}
 
 // statingLag lets an evaluator whose copy of the trace lags hear of a hit, and ask for what follows it.
 const statingLag = time.Second
@@ -141,19 +144,19 @@ func (bd *board) resumes(b *build) bool {
 }
 
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
-func (ls *lessor) Restate(buildID string) { ls.builds[buildID].restating = true }
+func (ls *leaseKeeper) Restate(buildID string) { ls.builds[buildID].restating = true }
 
-// keepForUnheard spares an adopted step that has lost its last waiter, if another may yet come.
-func (bd *board) keepForUnheard(t *task) bool {
-	if !bd.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !bd.gave(a.name) }) {
+// keepForPendingWants spares an adopted step that has lost its last waiter, if another may yet come.
+func (bd *board) keepForPendingWants(t *task) bool {
+	if !bd.takeover.wantsPending || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !bd.gave(a.name) }) {
 		return false
 	}
 	bd.takeover.abandoned = append(bd.takeover.abandoned, t)
 	return true
 }
 
-func (ls *lessor) dropOrphans() {
-	if ls.takeover.unheard {
+func (ls *leaseKeeper) dropOrphans() {
+	if ls.takeover.wantsPending {
 		return
 	}
 	for _, t := range ls.takeover.abandoned {
@@ -161,7 +164,7 @@ func (ls *lessor) dropOrphans() {
 			ls.end(t)
 		}
 	}
-	if ls.takeover.abandoned = nil; ls.takeover.unstated {
+	if ls.takeover.abandoned = nil; ls.takeover.wantsHeldBack {
 		ls.goByOwners()
 		return
 	}

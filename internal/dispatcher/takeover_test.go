@@ -12,7 +12,7 @@ func TestAdoptedStepsWaitForEveryBuildsSay(t *testing.T) {
 	b := f.addBuilder("b", 2)
 	f.submit("first", "user", wants("shared", "never wanted again")...)
 	f.elect()
-	f.SetUnheard(true)
+	f.SetWantsPending(true)
 	f.connect(b)
 	f.submit("first", "user", wants("shared")...)
 	f.DropBuild("first")
@@ -20,7 +20,7 @@ func TestAdoptedStepsWaitForEveryBuildsSay(t *testing.T) {
 	if len(b.aborted) > 0 {
 		t.Fatal("a step was stopped while a build was unheard")
 	}
-	f.SetUnheard(false)
+	f.SetWantsPending(false)
 	if f.pass(time.Second); len(b.aborted) != 2 {
 		t.Fatalf("%d steps were stopped, and no build wants either", len(b.aborted))
 	}
@@ -83,10 +83,10 @@ func TestAnAdoptedStepGoesOnWhileABuildHasNoRoomToAskForIt(t *testing.T) {
 	f.elect()
 	f.connect(b)
 	f.AddBuild("build", "u", wire.Normal, true)
-	f.SetUnstated(true)
+	f.SetWantsHeldBack(true)
 	f.pass(5 * time.Minute)
 	f.wantCount("stopped steps", len(b.aborted), 0)
-	f.SetUnstated(false)
+	f.SetWantsHeldBack(false)
 	f.pass(time.Second)
 	f.wantCount("stopped steps", len(b.aborted), 1)
 }

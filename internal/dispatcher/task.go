@@ -7,7 +7,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -40,62 +40,72 @@ const (
 	ended
 )
 
+// A task is one step that is to run, for all the builds that want it. It lasts from the first want to the answer.
+// Its times count from the beginning of the epoch.
 type task struct {
-	// One more waiter touches only these, so they lie together.
-	state     taskState
-	roams     bool          // see roaming.go
-	needed    int           // waiters that are not dropped
-	attended  int           // those of them that are above batch
-	failed    int           // runs that have failed by themselves
-	retried   bool          // it has had more than one attempt
-	due       time.Duration // when its first attempt should end, while it runs, or 0 if that is not known
-	listed    []waiter      // but for the heirs of its groups: see waiters. Dropped builds stay in the list
-	groups    []membership
-	remaining time.Duration // the longest that a build has given
-	fetch     *fetching     // nil for a step of another kind
-	pool      *pool
-	attempts  []*attempt
+	// One more waiter touches only the fields of this paragraph, so they lie together.
+	state      taskState
+	roams      bool          // it has an image of its own, so any pool of its platform can run it
+	needed     int           // its waiters whose builds have not ended
+	aboveBatch int           // those of them whose priority is above batch. While there is one, it is not preempted
+	failed     int           // runs that have failed by themselves; at most step.MaxAttempts
+	retried    bool          // it has had more than one attempt
+	due        time.Duration // when its first attempt should end, while it runs, or 0 if that is not known
+	listed     []waiter      // one for each build, ended ones too, but for those that wait through its groups
+	groups     []membership  // its places in groups, through which further builds wait for it
+	remaining  time.Duration // from its start to a build's end: the longest that any has estimated
+	fetch      *fetching     // nil for a step of another kind
+	pool       *pool         // nil while it is adopted, and no build has wanted it
+	attempts   []*attempt    // those that are not aborted: one, or two with a backup
 
 	taskKey
-	spec  *step.Task   // nil until a build wants it
-	specs []*step.Task // its keys in bySpec
-	need  fleet.Size   // see size.go
-	appetite
-	created time.Duration
+	spec  *step.Task   // nil until a build wants it, and once it has ended
+	specs []*step.Task // its keys in board.bySpec; at most maxSpecs
+	need  fleet.Size   // the least that a builder must have for it
+	memoryEstimate
+	route route.Key // the hash of its command, or 0 until routeOf has been asked
 
-	since       time.Duration   // when it was parked, set aside or adopted
-	enqueued    time.Duration   // when it last began to wait for a slot
-	excused     time.Duration   // when it last waited for a builder that was reading its system
-	inputs      *placement.Step // see describe
-	likeKey     likes.Key       // likewise
-	usual       time.Duration   // of the same step in earlier commits, or 0; likewise
-	speculative bool            // it was started for a guess
-	guesses     []*Guess        // that listen
-	backedUp    bool
-	borrowing   *borrowing // while it is asking, also for a backup
-	route       route.Key  // see routeOf
-	loan        *loan      // if it is lent
-	heldFailure func()     // takes the failure of one twin, once the other has ended
+	created  time.Duration // when it was first wanted, or adopted
+	since    time.Duration // when it was parked, set aside or adopted
+	enqueued time.Duration // when it last began to wait for a slot
+	excused  time.Duration // when it last waited for a builder that will be back, which no_builder does not count
+
+	// describe sets these three when the task first comes to the front of the line.
+	inputs     *placement.Step
+	historyKey history.Key
+	usual      time.Duration // that the same step took in earlier commits, or 0
+
+	speculative bool       // it was started for a guess
+	guesses     []*Guess   // that will hear how it ends
+	backedUp    bool       // it has had its one backup
+	heldFailure func()     // takes the failure of one of its two runs, once the other has ended
+	borrowing   *borrowing // its search for room in another cell, or nil
+	loan        *loan      // for which it stands, if it is lent
 	awaited     *builder   // for whose slot it was set aside, since that one has its inputs
-	failedOn    []string   // the builder of each failed run
-	uncounted   int        // more failed runs, under earlier leaders, which count only for inherited builds
-	losses      int        // attempts that their builder did not see through
-	handBacks   int        // attempts whose builder left in order
-	cohort      *cohort    // of its latest loss, from halveAfterLosses on
-	recalls     int        // attempts that their builder gave back
-	kills       int        // attempts that SIGKILL ended
-	hearsay     int        // those of them of which only the log tells
-	stalls      int        // attempts that waited in vain for the cache
-	blame
-	discarded     map[*builder]int // runs under which the system changed
+
+	// These count the runs that came to nothing.
+	failedOn      []string         // the builder of each failed run
+	uncounted     int              // more failed runs, under earlier leaders, which count only for inherited builds
+	losses        int              // attempts that their builder did not see through; MaxLosses fail it
+	handBacks     int              // attempts whose builder left in order; MaxHandBacks fail it
+	recalls       int              // attempts that their builder gave back; after maxRecalls none is asked to
+	kills         int              // attempts that SIGKILL ended; MaxKills fail it
+	inferredKills int              // those of them that were only inferred from the step's log
+	stalls        int              // attempts that waited in vain for the cache; MaxLosses fail it
+	discarded     map[*builder]int // runs under which the system changed; over MaxRestarts on one builder fail it
 	delays        delays           // since the first of those, while its image stayed or came back
-	run           *step.Run        // of its latest attempt
-	start         *step.Start      // see activity.go
-	listedStoring bool             // likewise
-	tried         time.Duration    // for which it had been on builders, when it was last clocked
-	clocked       time.Duration
+	cohort        *cohort          // of its latest loss, from halveAfterLosses on
+	blame
+
+	// These are for those who watch its builds.
+	run           *step.Run     // of its latest attempt
+	start         *step.Start   // as last given to followers, which share it
+	listedStoring bool          // it is in board.storing
+	tried         time.Duration // for how long it had been on builders, at the time clocked
+	clocked       time.Duration // when its state last changed
 }
 
+// A waiter is one build's want of a task.
 type waiter struct {
 	build    *build
 	label    *step.Label // in its recipe
@@ -116,42 +126,49 @@ func (t *task) isUnderWay() bool {
 	return slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.proposed })
 }
 
+// A build is all that waits for tasks: a build of the ledger, an invocation, or what stands for another cell's build.
 type build struct {
-	id, user         string
-	serial           uint64
-	invocation       string // its name, if it is one: see AddInvocation
-	priority         wire.Priority
-	heir             *build  // see Bequeath
-	legacy           []*task // bequeathed to it
-	rested           bool
-	inherited        bool           // accepted under an earlier leader
-	resumesUntil     time.Duration  // see resumes
-	invoked          bool           // see AddInvocation
-	backdate         content.Period // see Backdate
-	canary           bool           // see MarkCanary
-	dropped          bool
-	foreign          bool           // it is a claimant
-	restating        bool           // see Restate
-	restarting       bool           // a BuildRestarted is on its way into the ledger
-	restarts         map[string]int // by platform, under this leader
-	outgrown         []platformNeed // of the steps that caused those
-	movedFor         fleet.Size     // the need of the step for which this cell last asked for one
-	stranded         delays         // of the wait that it ends
-	delays           delays         // before its new starts
-	shares           []*share
-	tasks            []*task // but for those of its groups: see allTasks
-	groups           []*group
-	running          int
-	left             int             // see SetLeft
-	started          []*task         // all that are running, and some that were
-	followed         bool            // see activity.go
-	untold           []*task         // likewise
-	parked           []*task         // see noteParked
-	unknownPlatforms map[string]bool // see refusesPlatform
-	added            time.Duration
+	id, user   string
+	serial     uint64 // orders builds by when they were added
+	added      time.Duration
+	priority   wire.Priority
+	backdate   content.Period // with which its steps stamp their outputs, or 0 for the present
+	canary     bool           // it may not move to builders of an earlier behaviour
+	invoked    bool           // it is the actions of one run of a tool such as Bazel, which the ledger does not know
+	invocation string         // that run's name
+	foreign    bool           // it stands for a build of another cell, which borrows slots here
+	dropped    bool           // it has ended. Tasks may still list it
+
+	// These spare running steps until the builds that may want them have said so.
+	successor    *build        // that supersedes it, or nil
+	handedOver   []*task       // the running steps of builds that it has superseded, until wantsSent
+	wantsSent    bool          // it has once stated all the wants that it could
+	inherited    bool          // it was accepted before this epoch
+	resumesUntil time.Duration // when its wants cease to be those of an earlier epoch; 0 until it has stated them all
+	restating    bool          // it may repeat a want, since its evaluator has changed or reconnected
+
+	// These are for starting again on another system image.
+	restarting bool           // a BuildRestarted is on its way into the ledger
+	restarts   map[string]int // by platform, in this epoch; at most MaxRestarts
+	outgrown   []platformNeed // of the steps that caused those
+	movedFor   fleet.Size     // the need of the step for which this cell last asked for one
+	stranded   delays         // of the wait that the coming restart ends
+	delays     delays         // before its earlier restarts; MaxDelay fails it
+
+	shares           []*share        // its place in line: one for each pool in which it has wanted a step
+	tasks            []*task         // all that it has wanted, ended ones too, but for those of its groups
+	groups           []*group        // through which it waits for more
+	running          int             // of its tasks
+	left             int             // the steps that it has yet to finish in all cells, as its owner last said
+	started          []*task         // all that are running, and at most about as many that were
+	parked           []*task         // one for each pool in which it has any
+	unknownPlatforms map[string]bool // that its steps name and no builder has had; at most MaxUnknownPlatforms
 	inLine           inLine
 	pace             pace
-	bookings         map[string]*placement.Booking // by the step's full name
-	answers          []*step.Answer
-	timing           *wire.Timing // of the steps that were run at its turn
+	bookings         map[string]*placement.Booking // by the step's full name; its evaluator bounds its hints
+
+	answers    []*step.Answer // to deliver at the next Flush
+	followed   bool           // somebody watches its steps start
+	unreported []*task        // those that have started since the last tick, if so
+	timing     *wire.Timing   // of the steps that were run at its turn
 }

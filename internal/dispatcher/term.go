@@ -13,15 +13,16 @@ type term struct {
 	Fleet *fleet.Fleet[builderWork, poolWork]
 
 	config  Config
-	peers   []*peer
-	guests  map[string]*builder // by name
-	now     time.Duration       // since the term began
+	peers   []*peer             // the other cells, beginning with the next number
+	guests  map[string]*builder // that stand for their builders, by name; at most maxGuests
+	now     time.Duration       // since the epoch began; it moves only at ticks
 	serial  uint64              // numbers leases, proposals and turns
-	effects Effects
+	effects Effects             // since the last Flush
 	totals  struct{ backups, stops, guessed int64 }
 
-	namesRoutes, routed bool // see token.go
-	leaderless          bool
+	namesRoutes bool // the cluster's protocol lets tokens and facts carry routes
+	routed      bool // every lease carries its route, so the farm may be divided
+	leaderless  bool // no fact can be recorded for now
 }
 
 // SetLeaderless says that no fact can be recorded for now. No step is stopped then, since its builder would not hear.

@@ -17,7 +17,7 @@ import (
 const workspaceLeaseDomain = "quarry workspace lease 1\n"
 
 // token covers all that says where in the ledger a result may go. The key follows it, unless that is 0.
-func (ls *lessor) token(builder string, key taskKey, families []content.Digest, routed route.Key) []byte {
+func (ls *leaseKeeper) token(builder string, key taskKey, families []content.Digest, routed route.Key) []byte {
 	id := key.id
 	if len(families) > 0 || key.against != (step.ID{}) {
 		all := slices.Concat(wire.FromDigests(families)...)

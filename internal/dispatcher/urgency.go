@@ -89,7 +89,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
 	u.stake = t.stake(u.slack)
 	u.unhurried = u.bulky && u.stake == 0 && s.Len() > 2*p.Slots && t.needed == 1 && s.Priority() != wire.Urgent
-	if t.lent || s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
+	if t.lent || s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.aboveBatch == pc.aboveBatch {
 		u.slack = 0
 	}
 	pace := &t.pacemaker(s).pace
@@ -155,7 +155,7 @@ func wakeContested(p *pool) {
 func (pc *pacer) keepPace(t *task, s *share, u urgency) {
 	if b := t.pacemaker(s); u.slack > 0 {
 		gap := min(u.slack/time.Duration(max(b.inLine.waiting, 1)), longestGap)
-		b.pace.next = max(b.pace.next, pc.now-paceCredit) + t.pool.Work.haste.shorten(gap)
+		b.pace.next = max(b.pace.next, pc.now-paceCredit) + t.pool.Work.speedup.shorten(gap)
 	}
 }
 

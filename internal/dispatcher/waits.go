@@ -25,7 +25,7 @@ func (b *build) noteStarted(t *task) {
 		return
 	}
 	if b.pace.noteRunning(t); b.followed {
-		b.untold = append(b.untold, t)
+		b.unreported = append(b.unreported, t)
 	}
 	const slack = 16
 	if len(b.started) > 2*b.running+slack {

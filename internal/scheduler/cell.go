@@ -95,7 +95,7 @@ func (s *scheduler) appliedInCells(outcomes []ledger.Outcome) {
 	for i := range outcomes {
 		fact := outcomes[i].Fact
 		if fact.GetStepSucceeded().GetLikes() != 0 && !slices.Contains(numbers, message.ProposerOf(fact)) {
-			s.likes.Hear(fact.GetStepSucceeded())
+			s.history.AddRecorded(fact.GetStepSucceeded())
 		}
 	}
 }
@@ -123,7 +123,7 @@ func (s *scheduler) hostCell(ctx context.Context, appointment leader.Appointment
 	s.cells.add(c) // first, so that it misses no fact
 	c.Cell = cell.New(cell.Config{
 		Epoch: appointment.Epoch, Number: appointment.Cell, Routes: appointment.Routes, Lasting: appointment.Lasting,
-		Ledger: s.ledger.State(), Caches: s.caches, Likes: &s.likes, LeaseKey: s.config.LeaseKey,
+		Ledger: s.ledger.State(), Caches: s.caches, History: &s.history, LeaseKey: s.config.LeaseKey,
 		NoBuilderAfter: noBuilderAfter, Now: time.Now, Calling: s.builders.calling, Departed: s.builders.departed(),
 		Unheard: s.unheardSchedulers,
 	}, reports)

@@ -21,7 +21,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger"
@@ -81,7 +81,7 @@ type scheduler struct {
 	builders   builderCalls
 	tallies    *tallies
 	gateways   gateways
-	likes      likes.Table
+	history    history.Table
 	cells      hostedCells
 	owners     hostedOwners
 	colleagues colleagues

@@ -67,8 +67,8 @@ func fromNodes[T any](list []T, parts func(*T) (name string, node *content.Node)
 	}
 	size := 0
 	for i := range list {
-		name, node := parts(&list[i])
-		size += len(name) + len(node.Digest)
+		name, _ := parts(&list[i])
+		size += len(name) + len(content.Digest{})
 	}
 	text, nodes, converted := make([]byte, 0, size), make([]NamedNode, len(list)), make([]*NamedNode, len(list))
 	targets := map[string][]byte{} // each once, since a list may have one link under any number of names

@@ -12,7 +12,9 @@ import (
 const MaxPins = 10_000
 
 // PinOf returns a pin of stored content.
-func PinOf(node content.Node) *Pin { return &Pin{Content: FromOutputs([]content.Entry{{Node: node}})[0]} }
+func PinOf(node content.Node) *Pin {
+	return &Pin{Content: FromOutputs([]content.Entry{{Node: node}})[0]}
+}
 
 // Node returns the content of a pin that has no build.
 func (p *Pin) Node() content.Node { return toNode(p.GetContent()) }

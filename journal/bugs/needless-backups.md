@@ -15,7 +15,7 @@ Logs showed the second and third, and the first as far as the rest of a sound bu
 
 **Fix.** A run has no vote and no backup until it is twice as late as its command has been on half of the other builders. A straggler in a full pool is excused 7 s. A starved builder keeps its steps for a minute. A name alone justifies no backup.
 
-**Tests.** Those in `internal/dispatcher/common_test.go`.
+**Tests.** Those in `internal/dispatcher/lateness_test.go`.
 
 **Cost.** A step on a starved builder waits up to 60 s for its backup, in place of 10. One on a straggler in a full pool waits up to 7 s longer.
 

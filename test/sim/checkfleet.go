@@ -150,7 +150,7 @@ func (k *checker) checkBackup(first, second *leaseFate) {
 	case first.stream.builder == second.stream.builder:
 		k.failf(ruleOnce, "%s runs twice at once on %s", first, first.stream.builder.Name)
 	case like == 0 || float64(took) <= 2*float64(like)*k.fastestPace:
-		k.failf(ruleOnce, "%s gets a backup after %v, and the quickest of its likes took %v", first, took, like)
+		k.failf(ruleOnce, "%s gets a backup after %v, and the quickest such step took %v", first, took, like)
 	}
 	first.backedUp = true
 }

@@ -79,7 +79,7 @@ func (p *progressWatch) look() {
 	tenth := max(shape.builders*shape.slots/10, 1)
 	for _, f := range p.fans {
 		f.blocked = !slices.ContainsFunc(p.cluster.builders, func(b *builder) bool {
-			// Its likes may have taught the leader to ask for more than it takes.
+			// Its history may have taught the leader to ask for more than it takes.
 			return (f.memory == 0 || b.stepMemory() == largestMemory) &&
 				(held[b] < shape.slots || stoppable[b] > 0 && batch > tenth)
 		})

@@ -87,7 +87,7 @@
 // TestStormsOfAFleet adds priorities, builds that supersede others, builders that get notice, and one that is ten times slower.
 // No step that a build above batch waits for may be stopped, none more than twice, and no announced loss may count.
 // In every run, a builder gets no more than its slots and memory. A step gets one backup at most, elsewhere, and
-// only after twice the time of the quickest of its likes.
+// only after twice the time of the quickest run with its command or its name.
 //
 //   - TestStormsOfShares and TestStormsOfStops have no faults. After each turn of the cell's loop, each slot must
 //     have gone to the right priority and user, and batch steps must have been stopped just as far as allowed.

@@ -18,14 +18,14 @@ type Loans struct {
 	RollCall bool
 	Census   *Census // nil if it is as before. The first comes with the greeting
 
-	Holdings *Holdings // likewise
+	Holdings *Holdings // nil if they are as before
 	Lateness *Lateness // once a second, even if no run is late
 
 	// From a home cell:
 	Requests   []LoanRequest
 	Returned   []*wire.LeaseName // no lease will follow for these, even if they were granted
 	ToBuilders []ToBuilder
-	// Claims say anew what a granted loan is for: after it was restated, and when another build has become its keenest.
+	// Claims say anew what a granted loan is for: after it was restated, and when it has come to run for another build.
 	Claims  []LoanRequest
 	Refuted []string // builders on which a step has failed that has then passed on another
 	// Audits are for the other cell to run as its own, since no builder here could check the entry's maker.
@@ -89,7 +89,7 @@ type LoanRequest struct {
 	Memory, Disk int64    // that it needs
 	Guess        int64    // of its memory, to be set aside as far as a builder has that
 	Alone        bool     // it is to have a builder to itself
-	Avoid        []string // builders that have spoiled an attempt, once for each
+	Avoid        []string // builders that have lost an attempt, once for each
 	FailedOn     []string // builders on which it has failed
 }
 

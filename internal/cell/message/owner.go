@@ -19,7 +19,7 @@ type Requests struct {
 	Questions   []Numbered[BuildQuestion]
 	// Released has tasks that no build wants any longer. Only an Encoder needs it.
 	Released       []*step.Task
-	ReleasedGroups []*step.Group // likewise
+	ReleasedGroups []*step.Group // those that no build wants any longer
 }
 
 // A BuildUpdate is the news of a build in the ledger. From the first on, the stream gets that build's answers.

@@ -31,38 +31,41 @@ type Builder[B, P any] struct {
 	// Saturated is for how long in all they have been full.
 	Saturated time.Duration
 
-	stolen      float64           // see wire.BuilderState
-	seen        *wire.BuilderSeen // as last proposed
-	admittedAs  string
-	expected    bool // was up under the last leader, and is not back yet
-	departed    bool // while expected: its connection to this scheduler had closed
-	connection  Connection
-	heard       time.Duration
-	stallCounts time.Duration // until when its last long silence is a sign of overload
-	late        bool          // see lateAfter
-	starvation
-	outbox *wire.LeaderMessage
+	seen       *wire.BuilderSeen // as last proposed
+	admittedAs string            // the group whose credential last worked under its name, or the name
 
+	connection  Connection          // 0 between streams
+	outbox      *wire.LeaderMessage // for the next Flush, or nil
+	expected    bool                // it was up in the last epoch, and is not back yet
+	departed    bool                // while expected: its connection to this scheduler had closed
+	heard       time.Duration       // from when its silence counts
+	stallCounts time.Duration       // until when its last long silence is a sign of overload
+	late        bool                // it has been silent for lateAfter, so it gets work last
+	starvation
+
+	// These are as it last said.
 	platform    *Platform[B, P] // nil while it is not connected
-	image       content.Digest
-	changed     time.Duration // when its state last did
-	changedFile string
+	image       content.Digest  // zero while it is reading its system
+	changed     time.Duration   // when any of its state last did
+	changedFile string          // that last unsettled its image
 	zone        string
-	executions  int64
-	problem     string
+	executions  int64   // of its process, so a fall shows a restart
+	problem     string  // why it can take no work, or ""
+	stolen      float64 // the part of its machine's time that the host has lately withheld
+	leaving     bool    // by its own wish, for as long as its process lives
+
+	draining    bool // by an admin's wish, until that is undone
 	health      health
 	punctuality punctuality
 	credit      credit
 	move        move
-	leaving     bool // by its own wish, for as long as its process lives
-	draining    bool // by an admin's, until that is undone
 
-	rank     int
-	room     int // as of its last ranking
-	reserved int // slots
+	rank     int // its place among its pool's free builders
+	room     int // the slots that are neither used, reserved nor promised, as of its last ranking
+	reserved int // slots that are kept for one wide step
 
-	memory, stepMemory, usedMemory int64
-	smallDisk                      int64
+	memory, stepMemory, usedMemory int64 // for all steps, for one, and what is set aside now
+	smallDisk                      int64 // the size of its disk, once a step has found that too small; or 0
 }
 
 // Free returns the number of slots that no step holds.
@@ -268,7 +271,7 @@ func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
 			Straggling: b.Straggling(), AdmittedAs: b.admittedAs, Platform: platform, StepMemory: memory,
 			Cell: uint32(f.cell),
 		}
-		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
+		f.workSource.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}
 }
 

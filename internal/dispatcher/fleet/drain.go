@@ -67,7 +67,7 @@ func (f *Fleet[B, P]) setDraining(b *Builder[B, P], draining bool) {
 }
 
 func (f *Fleet[B, P]) dismissIfIdle(b *Builder[B, P]) {
-	if b.connection != 0 && f.employer.Leases(b) == 0 {
+	if b.connection != 0 && f.workSource.Leases(b) == 0 {
 		f.Outbox(b).Dismissed = true
 	}
 }
@@ -76,8 +76,8 @@ func (f *Fleet[B, P]) unfinished(b *Builder[B, P]) string {
 	switch {
 	case b.expected:
 		return b.Name + " to tell the new leader what it runs"
-	case f.employer.Leases(b) > 0:
-		return fmt.Sprintf("%s to end its steps: %d to go", b.Name, f.employer.Leases(b))
+	case f.workSource.Leases(b) > 0:
+		return fmt.Sprintf("%s to end its steps: %d to go", b.Name, f.workSource.Leases(b))
 	}
 	return ""
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// An Employer gives a fleet its work. B is what it keeps for each builder, and P for each pool.
-type Employer[B, P any] interface {
+// An WorkSource gives a fleet its work. B is what it keeps for each builder, and P for each pool.
+type WorkSource[B, P any] interface {
 	// Leases returns how many steps b has yet to see through.
 	Leases(b *Builder[B, P]) int
 	// Widened says that p has a larger builder than before.
@@ -52,11 +52,11 @@ type Fleet[B, P any] struct {
 	// Calling, if set, reports whether a builder has any other call open at this scheduler.
 	Calling func(name string) bool
 
-	cell     int // its number
-	employer Employer[B, P]
-	placer   *placement.Placer
-	recorded func() []*wire.BuilderSeen // the ledger's builders, of all cells
-	now      time.Duration              // since the term began
+	cell       int // its number
+	workSource WorkSource[B, P]
+	placer     *placement.Placer
+	recorded   func() []*wire.BuilderSeen // the ledger's builders, of all cells
+	now        time.Duration              // since the term began
 
 	builders    map[string]*Builder[B, P]
 	roster      []*Builder[B, P] // in order, since maps have none
@@ -80,11 +80,11 @@ type Fleet[B, P any] struct {
 
 // New returns the fleet of a cell's epoch that has just begun, from what the ledger holds.
 func New[B, P any](
-	cell int, employer Employer[B, P], placer *placement.Placer, images []*wire.PlatformImage,
+	cell int, workSource WorkSource[B, P], placer *placement.Placer, images []*wire.PlatformImage,
 	recorded func() []*wire.BuilderSeen,
 ) *Fleet[B, P] {
 	f := &Fleet[B, P]{
-		cell: cell, employer: employer, placer: placer, recorded: recorded, censuses: map[int]*message.Census{},
+		cell: cell, workSource: workSource, placer: placer, recorded: recorded, censuses: map[int]*message.Census{},
 		builders: map[string]*Builder[B, P]{}, connections: map[Connection]*Builder[B, P]{}, platforms: map[string]*Platform[B, P]{},
 	}
 	for _, image := range images {

@@ -7,7 +7,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// forgetAfter is how long one leader keeps a builder that is away.
+// forgetAfter is how long one leader keeps a builder that is away. That outlasts a reboot, and bounds the roster
+// of a farm whose spot builders come and go under new names.
 const forgetAfter = 15 * time.Minute
 
 func (f *Fleet[B, P]) isLongGone(b *Builder[B, P]) bool {
@@ -23,7 +24,7 @@ func (f *Fleet[B, P]) hasDeparted(b *Builder[B, P]) bool {
 func (f *Fleet[B, P]) forget(gone func(*Builder[B, P]) bool) {
 	for _, b := range f.roster {
 		if gone(b) {
-			f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderRemoved{BuilderRemoved: b.Name}})
+			f.workSource.Propose(&wire.Fact{Kind: &wire.Fact_BuilderRemoved{BuilderRemoved: b.Name}})
 		}
 	}
 	f.drop(gone)

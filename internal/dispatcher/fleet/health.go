@@ -26,20 +26,22 @@ const (
 )
 
 type health struct {
-	impairment  string
-	cutOff      bool
+	// These are as the builder last said.
+	impairment  string // why it works badly, or ""
+	cutOff      bool   // it cannot reach the cache, or a lease has not reached it
 	slowUploads bool
-	ejected     bool
-	lastResort  bool
-	traffic     int64 // see wire.BuilderState
-	link        link
-	nextMeasure time.Duration // of another's link, on its account
-	slowCounts  time.Duration // until when
-	neededUntil time.Duration
-	rot         string // the key of the last finding that was proposed
+	traffic     int64 // in bytes a second
 
-	backoff    time.Duration // 0 unless it has faulted since its last good run
-	resting    bool
+	ejected     bool          // from its pool, as an outlier
+	lastResort  bool          // it would be ejected, but some step fits no other builder
+	neededUntil time.Duration // until when it stays for such a step
+	slowCounts  time.Duration // until when its slowness is a sign of overload
+	link        link
+	nextMeasure time.Duration // before which no other builder's link is measured on its account
+	rot         string        // the key of the last finding that was proposed
+
+	backoff    time.Duration // its latest rest; 0 unless it has faulted since its last good run
+	resting    bool          // after such a fault
 	restsUntil time.Duration
 }
 
@@ -70,8 +72,8 @@ func (f *Fleet[B, P]) Blame(b *Builder[B, P]) {
 	}
 }
 
-// Absolve notes a good run.
-func (b *Builder[B, P]) Absolve() {
+// NoteGoodRun notes a good run.
+func (b *Builder[B, P]) NoteGoodRun() {
 	if b.Suspect() && !b.health.resting {
 		b.health.backoff = 0
 		b.rerank()
@@ -106,7 +108,7 @@ func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage)
 		b.health.rot = rot.GetKey()
 		// What a step writes for itself cannot be verified, so nothing from a disk that was rotting is trusted.
 		// Since is relative to now, for the proposer to complete. The ledger ignores a key that it has.
-		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
+		f.workSource.Propose(&wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
 			Key: b.Name + " " + rot.GetKey(), Builder: b.Name, Admin: b.Name, Since: new(-max(rot.GetAge(), 0)),
 			Reason: rot.GetMessage()[:min(len(rot.GetMessage()), maxRotText)],
 		}}})
@@ -128,7 +130,7 @@ func (f *Fleet[B, P]) setLastResort(b *Builder[B, P], is bool) {
 	p.LastResorts = slices.DeleteFunc(p.LastResorts, func(other *Builder[B, P]) bool { return other == b })
 	if b.health.lastResort = is; is {
 		p.LastResorts = append(p.LastResorts, b)
-		f.employer.Left(b, p)
+		f.workSource.Left(b, p)
 	}
 	b.rerank()
 }
@@ -173,12 +175,12 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		slowOutlier := h.sound > 0 && slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
 		// Starting again on another image costs more than a slow builder does, and less than one that gets nothing done.
 		outlier := slowOutlier || b.health.cutOff && b.platform.HoldsSoundly(Size{})
-		if outlier = outlier && f.now >= f.outageEnds; outlier && f.employer.Needs(b, p) {
+		if outlier = outlier && f.now >= f.outageEnds; outlier && f.workSource.Needs(b, p) {
 			b.health.neededUntil = f.now + needMemory
 		}
 		f.setEjected(b, outlier && f.now >= b.health.neededUntil)
 		if f.setLastResort(b, outlier); outlier && !b.starved {
-			f.employer.Recall(b)
+			f.workSource.Recall(b)
 		}
 	}
 }

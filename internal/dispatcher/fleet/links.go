@@ -29,14 +29,15 @@ const (
 	paddingPatience = 30 * time.Second
 )
 
+// A link is what is known of the way to one builder.
 type link struct {
-	asked          time.Duration
-	rate           int64 // at least
-	countsTill     time.Duration
-	restsUntil     time.Duration
+	asked          time.Duration // when it was last asked for padding
+	rate           int64         // the least that this has shown, in bytes a second
+	countsTill     time.Duration // when that rate is out of date
+	restsUntil     time.Duration // before which it is not asked again
 	unmatchedUntil time.Duration // it is slow, and its cell has no sound builder to compare it with
-	doubted        bool
-	triedOn        Connection // while it is doubted
+	doubted        bool          // a lease has not arrived, and no large packet has passed since
+	triedOn        Connection    // on which large packets were last sent, while it is doubted
 }
 
 func (f *Fleet[B, P]) hearPadding(b *Builder[B, P], bytes int) {

@@ -14,10 +14,13 @@ const (
 	moveRest = 2 * time.Minute
 )
 
+// A move is one builder's way to another cell.
 type move struct {
-	pending, proposed bool
-	to                uint32
-	until, restsUntil time.Duration
+	pending    bool          // it gets no work, so that it can move
+	proposed   bool          // it is idle, and the fact is on its way into the ledger
+	to         uint32        // the number of that cell
+	until      time.Duration // when the move is given up, if its steps have not ended
+	restsUntil time.Duration // before which none is tried again while it has steps
 }
 
 // Move begins to give a builder to another cell, or one like it that has fewer steps.
@@ -32,12 +35,12 @@ func (f *Fleet[B, P]) Move(order *wire.BuilderMove) {
 	}
 	var best *Builder[B, P]
 	for _, b := range candidates {
-		leases := f.employer.Leases(b)
+		leases := f.workSource.Leases(b)
 		// Without the only builder of an image, builds would start again on another.
 		needed := b.Pool != nil && b.Pool.FarmSlots() == b.Slots
 		if b.Slots == named.Slots && !b.move.pending && !b.expected &&
 			(leases == 0 || f.now >= b.move.restsUntil && !needed) &&
-			(best == nil || leases < f.employer.Leases(best)) {
+			(best == nil || leases < f.workSource.Leases(best)) {
 			best = b
 		}
 	}
@@ -56,10 +59,10 @@ func (f *Fleet[B, P]) setMove(b *Builder[B, P], m move) {
 func (f *Fleet[B, P]) checkMove(b *Builder[B, P]) {
 	switch m := &b.move; {
 	case !m.pending || m.proposed:
-	case f.employer.Leases(b) == 0:
+	case f.workSource.Leases(b) == 0:
 		m.proposed = true
 		moved := &wire.BuilderMove{Name: b.Name, Cell: m.to}
-		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderMoved{BuilderMoved: moved}})
+		f.workSource.Propose(&wire.Fact{Kind: &wire.Fact_BuilderMoved{BuilderMoved: moved}})
 	case f.now >= m.until:
 		f.setMove(b, move{restsUntil: f.now + moveRest})
 	}
@@ -76,7 +79,7 @@ func (f *Fleet[B, P]) Welcome(seen *wire.BuilderSeen) {
 func (f *Fleet[B, P]) Release(name string) {
 	if b := f.builders[name]; b != nil {
 		f.hangUp(b)
-		f.employer.Lost(b, false)
+		f.workSource.Lost(b, false)
 		f.answerRollCall(b)
 		f.drop(func(other *Builder[B, P]) bool { return other == b })
 	}

@@ -90,7 +90,7 @@ func (f *Fleet[B, P]) PublishImages() {
 			p.proposed = best.Image
 			f.imagesRevision++
 			if image := (&wire.PlatformImage{Platform: p.Name, Image: best.Image[:]}); f.cell == 0 {
-				f.employer.Propose(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: image}})
+				f.workSource.Propose(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: image}})
 			}
 		}
 	}
@@ -126,7 +126,8 @@ func (f *Fleet[B, P]) ImageRecorded(image *wire.PlatformImage) {
 // ImagesRevision changes whenever ImagesSettled or CanaryImages may have, unless that was by the passing of time.
 func (f *Fleet[B, P]) ImagesRevision() uint64 { return f.imagesRevision }
 
-// settleWithin is how long a builder that is reading its system may hold up new builds.
+// settleWithin is how long a builder that is reading its system may hold up new builds. A build that
+// came sooner would be tied to the old image and start again, but a system that keeps changing must not stop all builds.
 const settleWithin = 20 * time.Second
 
 // ImagesSettled is false while a build that was accepted now would be tied to

@@ -74,7 +74,7 @@ func (f *Fleet[B, P]) joinPool(b *Builder[B, P], p *Pool[B, P]) {
 	p.sizes[b.Size()]++
 	p.Slots += b.Slots
 	if b.rerank(); p.grow(b.Size()) {
-		f.employer.Widened(p)
+		f.workSource.Widened(p)
 	}
 }
 
@@ -94,12 +94,12 @@ func (f *Fleet[B, P]) leavePool(b *Builder[B, P]) {
 			p.grow(size)
 		}
 	}
-	f.employer.Left(b, p)
+	f.workSource.Left(b, p)
 }
 
 // dropUnused forgets the pools and platforms that nothing refers to, since recipes can name any number.
 func (f *Fleet[B, P]) dropUnused() {
-	unused := func(p *Pool[B, P]) bool { return len(p.Members)+len(p.Elsewhere) == 0 && !f.employer.InUse(p) }
+	unused := func(p *Pool[B, P]) bool { return len(p.Members)+len(p.Elsewhere) == 0 && !f.workSource.InUse(p) }
 	for _, p := range f.Pools {
 		if platform := p.Platform; unused(p) {
 			platform.Pools = slices.DeleteFunc(platform.Pools, unused)

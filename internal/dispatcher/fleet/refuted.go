@@ -13,11 +13,12 @@ const (
 	restingScore  = 3 * refutedWeight
 )
 
+// A credit is the record of one builder's refuted failures.
 type credit struct {
-	score      int
-	rest       time.Duration // the latest, since its score was last 0
+	score      int           // from 0 to restingScore
+	rest       time.Duration // the latest, since its score was last 0; at most longestRest
 	restsUntil time.Duration
-	rests      bool
+	rests      bool // it gets no step
 }
 
 // Refuted reports whether some of b's failures still count against it.
@@ -38,7 +39,7 @@ func (f *Fleet[B, P]) Refute(b *Builder[B, P]) {
 	c.rests, c.restsUntil = true, f.now+c.rest
 	slog.Warn("resting a builder, since steps that fail there pass on others", "builder", b.Name, "rest", c.rest)
 	b.rerank()
-	f.employer.Left(b, b.Pool)
+	f.workSource.Left(b, b.Pool)
 }
 
 // canBeSpared reports whether half of b's pool would be left at work without it, with a builder as large among them.
@@ -56,8 +57,8 @@ func (b *Builder[B, P]) canBeSpared() bool {
 	return replaced && 2*working >= b.Pool.FarmMembers()
 }
 
-// Vindicate notes that a step has passed on b. If it had failed on another, then b is no worse than the others.
-func (b *Builder[B, P]) Vindicate(failedElsewhere bool) {
+// NotePassed notes that a step has passed on b. If it had failed on another, then b is no worse than the others.
+func (b *Builder[B, P]) NotePassed(failedElsewhere bool) {
 	c := &b.credit
 	if c.score = max(c.score-1, 0); failedElsewhere || c.score == 0 {
 		c.score, c.rest = 0, 0

@@ -2,19 +2,21 @@ package fleet
 
 import "time"
 
-// stragglerWait is how long after the latest builder's return a new leader waits for the others.
+// stragglerWait is how long after the latest builder's return a new leader waits for the others. Living builders
+// come within a fraction of a second of each other, and no step starts meanwhile, so a dead one must not cost more.
 const stragglerWait = 2 * time.Second
 
 // firstBuilderWait is how long a cell waits for its first builder, once one has come to another cell.
+// A builder that cannot reach this cell's host needs up to 4 s to find a way through the leader.
 const firstBuilderWait = 5 * time.Second
 
 // Leases are not in the ledger. So that no running step starts again, a new
 // leader hands out nothing until the last leader's builders have said what they run.
 type rollCall struct {
-	expected    int
-	begun       bool // in some cell
-	anyArrived  bool
-	lastArrival time.Duration
+	expected    int           // builders that are still waited for
+	begun       bool          // a builder has come to some cell
+	anyArrived  bool          // one has come to this cell
+	lastArrival time.Duration // from when the wait for the others counts
 }
 
 // Expected returns how many of the last leader's builders are still waited for.

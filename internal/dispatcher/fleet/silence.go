@@ -56,13 +56,14 @@ func (f *Fleet[B, P]) findLate() {
 // That explains no lost packets, since kernels acknowledge whatever the load.
 func (f *Fleet[B, P]) Starved() { f.starvedUntil = f.now + stallMemory }
 
+// A starvation is what probes have shown of a silent builder.
 type starvation struct {
-	starved    bool
-	probed     time.Duration // when its machine last acknowledged
+	starved    bool          // its machine has lately acknowledged while it was silent
+	probed     time.Duration // when its machine last did
 	lostProbes int           // since then, or since it last spoke
-	absent     bool          // from its pool
-	spared     bool          // see spareStarved
-	needed     bool          // likewise
+	absent     bool          // from its pool, since it has been starved for silentAfter
+	spared     bool          // it gets no new steps, since enough sound builders remain
+	needed     bool          // it gets them all the same, since a step has waited for starvedSilence
 }
 
 // Probed says whether the machine of a silent builder has acknowledged large packets.
@@ -112,13 +113,13 @@ func (f *Fleet[B, P]) spareStarved() {
 				sound, widestSound = sound+1, max(widestSound, b.Slots)
 			}
 		}
-		overdue := starved > 0 && f.employer.Waited(p) >= starvedSilence
+		overdue := starved > 0 && f.workSource.Waited(p) >= starvedSilence
 		for _, b := range p.Members {
 			b.needed = b.starved && (b.needed || overdue)
 			if spared := b.starved && !b.needed && sound >= starved && widestSound >= b.Slots; spared != b.spared {
 				b.spared = spared
 				if b.rerank(); spared {
-					f.employer.Left(b, p)
+					f.workSource.Left(b, p)
 				}
 			}
 		}
@@ -184,21 +185,21 @@ func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
 	switch {
 	case b.expected || !b.seen.GetUp():
 	case f.isGone(b):
-		if steps := f.employer.Leases(b); steps > 0 {
+		if steps := f.workSource.Leases(b); steps > 0 {
 			slog.Warn("giving a builder's steps to others", "builder", b.Name, "steps", steps, "silence", f.now-b.heard, "connected", b.connection != 0)
 		}
 		died := f.hasHungUp(b) && !b.starved
 		b.starvation = starvation{}
 		f.hangUp(b)
-		f.employer.Lost(b, died)
+		f.workSource.Lost(b, died)
 		f.publish(b, false)
 	case b.starved && !b.absent && f.now-b.heard >= silentAfter:
 		f.setAbsent(b, true)
-		f.employer.Starving(b)
+		f.workSource.Starving(b)
 	case b.connection != 0 && everySecond:
 		f.Outbox(b) // a heartbeat
 		b.rerank()  // placement changes what is promised of it
-		f.employer.Inspect(b)
+		f.workSource.Inspect(b)
 		f.publish(b, true)
 	}
 }

@@ -138,5 +138,5 @@ func (f *Fleet[B, P]) Finishing(p *Platform[B, P]) (sizes []Size) {
 }
 
 func (f *Fleet[B, P]) isFinishing(b *Builder[B, P]) bool {
-	return b.leaving && !b.draining && f.employer.Leases(b) > 0
+	return b.leaving && !b.draining && f.workSource.Leases(b) > 0
 }

@@ -21,7 +21,7 @@ func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {
 			status.Problem = b.whyIdle()
 			status.Platform, status.Busy = []byte(b.platform.Name), int32(b.Used)
 			if status.Synced = status.GetProblem() == ""; status.GetSynced() && b.punctuality.limited {
-				status.Problem = "it is slow: its steps take far longer than their likes on other builders"
+				status.Problem = "it is slow: its steps take far longer than on other builders"
 			} else if status.GetSynced() && b.credit.rests {
 				status.Problem = "it rests: steps that fail there pass on other builders"
 			}

@@ -35,17 +35,18 @@ const (
 	overloadMemory = 2 * time.Second
 )
 
+// A punctuality is the record of one builder's runs.
 type punctuality struct {
-	runs, sum  float64
-	faded      float64 // the logarithm of all its fading so far
-	lastRun    time.Duration
-	lastLate   time.Duration
-	rest       time.Duration
+	runs, sum  float64       // the weight of its runs, and their slowness by weight; both fade
+	faded      float64       // the logarithm of all its fading so far
+	lastRun    time.Duration // when a run last voted
+	lastLate   time.Duration // when a late one did, or 0
+	rest       time.Duration // the length of its latest; from shortestRest to longestRest
 	restsUntil time.Duration
-	outlier    bool
+	outlier    bool // it is far slower than its pool
 	straggling bool // it is an outlier, and half of its pool is sound
 	limited    bool // to one step at a time
-	rests      bool
+	rests      bool // it is limited, and gets no step until restsUntil
 }
 
 // provenSlow is that of a builder which the last leader took for a straggler.
@@ -175,7 +176,7 @@ func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 		}
 	}
 	p.Triable = nil
-	needed := sound < members && f.employer.Waited(p) >= starvedSilence
+	needed := sound < members && f.workSource.Waited(p) >= starvedSilence
 	for _, b := range p.Members {
 		next := b.punctuality
 		next.straggling = 2*sound >= members && next.outlier
@@ -188,7 +189,7 @@ func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 		}
 		if next.limited && !b.punctuality.limited {
 			slog.Warn("resting a builder whose steps take far longer than on the others", "builder", b.Name)
-			f.employer.Left(b, p)
+			f.workSource.Left(b, p)
 		}
 		b.punctuality = next
 		b.rerank()

@@ -23,8 +23,8 @@ type Queue[S Step, B any] struct {
 	turns   uint64
 }
 
-// A tally counts the slots that a user or a build holds.
-type tally struct {
+// A slotCount counts the slots that a user or a build holds.
+type slotCount struct {
 	held   int
 	kept   int // of those
 	opened uint64
@@ -32,17 +32,17 @@ type tally struct {
 }
 
 // Rank implements Ranked.
-func (t *tally) Rank() *int { return &t.rank }
+func (t *slotCount) Rank() *int { return &t.rank }
 
 // Held returns the number of slots that count for fair shares. Some may only be kept for a step that waits.
-func (t *tally) Held() int { return t.held }
+func (t *slotCount) Held() int { return t.held }
 
 // Busy returns how many of those have a step on them.
-func (t *tally) Busy() int { return t.held - t.kept }
+func (t *slotCount) Busy() int { return t.held - t.kept }
 
 // A User has at least one open Share of its priority.
 type User[S Step, B any] struct {
-	tally
+	slotCount
 	Name     string
 	Priority wire.Priority
 	class    *class[S, B]
@@ -79,11 +79,11 @@ func (q *Queue[S, B]) Open(user string, priority wire.Priority, build B) *Share[
 		if c.users == nil {
 			c.users = map[string]*User[S, B]{}
 		}
-		u = &User[S, B]{tally: tally{opened: q.turns}, Name: user, Priority: priority, class: c}
+		u = &User[S, B]{slotCount: slotCount{opened: q.turns}, Name: user, Priority: priority, class: c}
 		c.users[user] = u
 	}
 	u.builds++
-	s := &Share[S, B]{tally: tally{opened: q.turns}, Build: build, queue: q, user: u}
+	s := &Share[S, B]{slotCount: slotCount{opened: q.turns}, Build: build, queue: q, user: u}
 	s.aged.share = s
 	return s
 }

@@ -11,7 +11,7 @@ import (
 
 // A Share is one build's steps in line, and the slots that it holds.
 type Share[S Step, B any] struct {
-	tally
+	slotCount
 	Build B
 
 	queue      *Queue[S, B]

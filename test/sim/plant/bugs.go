@@ -318,7 +318,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a backup before its time", "internal/dispatcher/backup.go",
-		"case a.began == 0 || like.Runs == 0:\n\t\treturn false", "case a.began == 0 || like.Runs == 0:\nreturn true",
+		"case a.began == 0 || past.Runs == 0:\n\t\treturn false", "case a.began == 0 || past.Runs == 0:\nreturn true",
 		farmStorms,
 	},
 	{
@@ -458,7 +458,7 @@ var bugs = []bug{
 	},
 	{
 		"cells: a new epoch that stops steps before builds have stated their wants", "internal/cell/cell.go",
-		"c.builds.unheard > 0", "false",
+		"c.builds.wantsPending > 0", "false",
 		"TestStepsOutlastAnEpochWhileTheirBuildsAreSilent",
 	},
 	{
@@ -488,7 +488,7 @@ var bugs = []bug{
 	},
 	{
 		"division: a builder that moves with its steps", "internal/dispatcher/fleet/moving.go",
-		"case f.employer.Leases(b) == 0:", "case true:",
+		"case f.workSource.Leases(b) == 0:", "case true:",
 		"TestABuilderMovesOnlyOnceItsStepsHaveEnded",
 	},
 	{

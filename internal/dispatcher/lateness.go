@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
+	"github.com/quarrylabs/quarry/internal/dispatcher/history"
 )
 
-// What a step's likes once took is the wrong measure while they are as late on other builders. Then an edit or the
+// What a step once took is the wrong measure while similar steps are as late on other builders. Then an edit or the
 // load has slowed them all, so the run says nothing of its builder, and gets no backup.
 //
 // Those builders may all be in other cells. So each cell tells the others of its late runs once a second, and a run
@@ -22,13 +22,13 @@ const maxLateRuns = 1024
 type lateRuns struct {
 	heard     time.Duration // when it last told them, or 0
 	overrun   time.Duration // see message.Lateness
-	byCommand map[likes.Key][]message.LateRun
+	byCommand map[history.Key][]message.LateRun
 }
 
 func (tm *term) hearLateness(p *peer, told *message.Lateness) {
-	p.late = lateRuns{heard: tm.now, overrun: told.Overrun, byCommand: map[likes.Key][]message.LateRun{}}
+	p.late = lateRuns{heard: tm.now, overrun: told.Overrun, byCommand: map[history.Key][]message.LateRun{}}
 	for _, run := range told.Runs {
-		command := likes.Key(run.Key).Command()
+		command := history.Key(run.Key).Command()
 		p.late.byCommand[command] = append(p.late.byCommand[command], run)
 	}
 }
@@ -41,40 +41,40 @@ func (tm *term) awaitsOtherCells(a *attempt) bool {
 }
 
 // lateness returns how many times its usual time a run has taken.
-func lateness(took time.Duration, like likes.Record) float64 {
-	return float64(took+jitter) / float64(like.Usual+jitter)
+func lateness(took time.Duration, past history.Record) float64 {
+	return float64(took+jitter) / float64(past.Usual+jitter)
 }
 
-// isCommon reports whether a late run's likes have been at least half as late on other builders.
+// isCommon reports whether steps like a late run's have been at least half as late on other builders.
 func (a *attempt) isCommon(late float64) bool { return a.widespread || late <= 2*a.elsewhere }
 
 // markWidespread finds the steps that take long on several builders at once, for different commits.
 func (tm *term) markWidespread(long []*attempt) {
-	only := map[likes.Key]*builder{}
+	only := map[history.Key]*builder{}
 	for _, a := range long {
-		if b, seen := only[a.task.likeKey]; !seen {
-			only[a.task.likeKey] = a.builder
+		if b, seen := only[a.task.historyKey]; !seen {
+			only[a.task.historyKey] = a.builder
 		} else if b != a.builder {
-			only[a.task.likeKey] = nil
+			only[a.task.historyKey] = nil
 		}
 	}
 	for key := range only {
 		for _, p := range tm.peers {
-			isSame := func(run message.LateRun) bool { return likes.Key(run.Key) == key }
+			isSame := func(run message.LateRun) bool { return history.Key(run.Key) == key }
 			if slices.ContainsFunc(p.late.byCommand[key.Command()], isSame) {
 				only[key] = nil
 			}
 		}
 	}
 	for _, a := range long {
-		a.widespread = a.widespread || only[a.task.likeKey] == nil
+		a.widespread = a.widespread || only[a.task.historyKey] == nil
 	}
 }
 
 // A lateCommand is the late runs of one command in one pool of this cell.
 type lateCommand struct {
 	pool    *pool
-	command likes.Key
+	command history.Key
 	runs    []*attempt
 	worst   map[*builder]ratedRun
 }
@@ -88,19 +88,19 @@ type ratedRun struct {
 func (wd *watchdog) groupByCommand(long []*attempt) (commands []*lateCommand) {
 	type kind struct {
 		pool    *pool
-		command likes.Key
+		command history.Key
 	}
 	kinds := map[kind]*lateCommand{}
 	for _, a := range long {
 		if a.began == 0 {
 			continue
 		}
-		k := kind{a.task.pool, a.task.likeKey.Command()}
+		k := kind{a.task.pool, a.task.historyKey.Command()}
 		if kinds[k] == nil {
 			kinds[k] = &lateCommand{pool: k.pool, command: k.command, worst: map[*builder]ratedRun{}}
 			commands = append(commands, kinds[k])
 		}
-		c, late := kinds[k], wd.latenessOf(a.task.likeKey, wd.now-a.began)
+		c, late := kinds[k], wd.latenessOf(a.task.historyKey, wd.now-a.began)
 		if c.runs = append(c.runs, a); c.worst[a.builder].attempt == nil || late > c.worst[a.builder].lateness {
 			c.worst[a.builder] = ratedRun{a, late}
 		}
@@ -108,10 +108,10 @@ func (wd *watchdog) groupByCommand(long []*attempt) (commands []*lateCommand) {
 	return commands
 }
 
-// latenessOf returns 0 for a step without likes.
-func (wd *watchdog) latenessOf(key likes.Key, took time.Duration) float64 {
-	if like, _ := wd.likes.Times(key); like.Runs > 0 {
-		return lateness(took, like)
+// latenessOf returns 0 for a step without a history.
+func (wd *watchdog) latenessOf(key history.Key, took time.Duration) float64 {
+	if past, _ := wd.history.Times(key); past.Runs > 0 {
+		return lateness(took, past)
 	}
 	return 0
 }
@@ -126,7 +126,7 @@ func (wd *watchdog) compareByCommand(c *lateCommand) {
 	c.noteReached(ranked, len(c.pool.Members))
 	for _, p := range wd.peers {
 		for _, run := range p.late.byCommand[c.command] {
-			ranked = append(ranked, wd.latenessOf(likes.Key(run.Key), run.Took+wd.now-p.late.heard))
+			ranked = append(ranked, wd.latenessOf(history.Key(run.Key), run.Took+wd.now-p.late.heard))
 		}
 	}
 	if len(ranked) > len(c.worst) {
@@ -161,7 +161,7 @@ func (tm *term) tellLateness(commands []*lateCommand) {
 	for _, c := range commands {
 		for _, a := range c.runs {
 			if c.worst[a.builder].attempt == a && len(told.Runs) < maxLateRuns {
-				told.Runs = append(told.Runs, message.LateRun{Key: uint64(a.task.likeKey), Took: tm.now - a.began})
+				told.Runs = append(told.Runs, message.LateRun{Key: uint64(a.task.historyKey), Took: tm.now - a.began})
 			}
 		}
 	}

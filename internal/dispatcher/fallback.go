@@ -34,8 +34,8 @@ func (b *build) needsWith(t *task) []fleet.Size {
 	return needs
 }
 
-// refuge returns the pool on whose image a build with those needs should start again for a parked step, or nil.
-func (tm *term) refuge(t *task, behaviour int, needs []fleet.Size) *pool {
+// fallbackPool returns the pool on whose image a build with those needs should start again for a parked step, or nil.
+func (tm *term) fallbackPool(t *task, behaviour int, needs []fleet.Size) *pool {
 	platform := t.pool.Platform
 	current := tm.Fleet.Pool(platform.Name, platform.Image)
 	if current.HoldsEach(needs) && step.BehaviourOf(current.Image) >= behaviour {

@@ -1,9 +1,9 @@
-// Package likes remembers what runs have taken, in time and memory, to tell what a step like them will.
+// Package history remembers what runs have taken, in time and memory, to predict what a similar step will.
 //
-// A step's likes are the runs with its step.FullName and command, which is the same step in other commits. Without any,
-// they are those with its command, and then those with its full name. All of it is a guess.
-// Followers learn it from the ledger's facts, so it outlasts a leader.
-package likes
+// A step's history is the runs with its step.FullName and command, which is the same step in other commits. Without
+// any, it is those with its command, and then those with its full name. All of it is a guess.
+// Other schedulers learn it from the ledger's facts, so it outlasts a cell.
+package history
 
 import (
 	"cmp"
@@ -53,7 +53,7 @@ func Of(name, command string) Key {
 // Command returns the key that all steps with the same command share.
 func (k Key) Command() Key { return k.all()[sameCommand] }
 
-// all returns the keys of a step's likes, the closest first.
+// all returns the keys of a step's own record and of its two fallbacks.
 func (k Key) all() [3]Key {
 	return [3]Key{same: k, sameCommand: k << 32 >> 32, sameName: k >> 32 << 32}
 }
@@ -130,13 +130,13 @@ func (t *Table) Add(of Key, builder string, took time.Duration, peak int64) {
 	}
 }
 
-// Tell has a result carry a run to the followers.
-func Tell(result *wire.StepSucceeded, of Key, took time.Duration, peak int64) {
+// Attach has a result carry a run to the followers.
+func Attach(result *wire.StepSucceeded, of Key, took time.Duration, peak int64) {
 	result.Likes, result.Milliseconds, result.Mebibytes = uint64(of), uint32(took.Milliseconds()), uint32(peak>>20)
 }
 
-// Hear is Add for what another scheduler has told. result may be nil.
-func (t *Table) Hear(result *wire.StepSucceeded) {
+// AddRecorded is Add for a run that another scheduler has attached to a result. result may be nil.
+func (t *Table) AddRecorded(result *wire.StepSucceeded) {
 	if of := Key(result.GetLikes()); of != 0 {
 		took := time.Duration(result.GetMilliseconds()) * time.Millisecond
 		t.Add(of, result.GetEntry().GetBuilder(), took, int64(result.GetMebibytes())<<20)
