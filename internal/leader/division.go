@@ -136,6 +136,11 @@ func (l *Leader) isSteady() bool {
 	return !slices.ContainsFunc(l.cells.all, func(c *cell) bool { return !c.spoken || !c.summary.Ready })
 }
 
+// isIdle reports whether no build or action would notice a pause of the cells.
+func (l *Leader) isIdle() bool {
+	return len(l.builds) == 0 && l.allCells(func(s *message.Summary) bool { return s.Steps+s.Running == 0 })
+}
+
 // SetCells fixes the number of cells, or with 0 lets it follow the farm's size. It returns what that still waits for,
 // or "". The caller repeats it until then, since a later leader knows only what the ledger has.
 func (l *Leader) SetCells(cells int) (waitingFor string) {
@@ -163,10 +168,9 @@ func (l *Leader) considerDividing(elapsed time.Duration) {
 		d.dueFor, d.ordered, d.hot = 0, false, nil
 		return
 	}
-	idle := len(l.builds) == 0 && l.allCells(func(s *message.Summary) bool { return s.Steps+s.Running == 0 })
 	// A lease from before protocol 10 does not say where its step belongs.
 	routed := present != nil || l.allCells(func(s *message.Summary) bool { return s.Routed })
-	if idle || routed && (d.ordered || d.dueFor >= busyDivisionAfter) {
+	if l.isIdle() || routed && (d.ordered || d.dueFor >= busyDivisionAfter) {
 		l.divide(next)
 	}
 }

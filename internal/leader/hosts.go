@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
@@ -66,8 +67,11 @@ func (l *Leader) isSilent(name string) bool {
 	return l.config.IsSilent != nil && l.config.IsSilent(name)
 }
 
-// isLargeGroup goes by the members, so that no scheduler changes its job because another is down.
-func (l *Leader) isLargeGroup() bool { return len(l.config.Caches.members().Schedulers) >= largeGroup }
+// IsLargeGroup reports whether hosts of cells evaluate nothing. It counts the schedulers that are down too, so that none
+// changes its job because of another's fault.
+func IsLargeGroup(members cluster.Members) bool { return len(members.Schedulers) >= largeGroup }
+
+func (l *Leader) isLargeGroup() bool { return IsLargeGroup(l.config.Caches.members()) }
 
 // hostsAmong returns the schedulers that should share the cells, given the others that may. It is never empty.
 func (l *Leader) hostsAmong(others []string) []string {
@@ -191,7 +195,7 @@ func (l *Leader) isHeard(name string) bool {
 	return e != nil && e.serves() && l.now-e.heard < hostPatience
 }
 
-// rehost moves one cell, if its host should have none, or has two more than another.
+// rehost moves one cell, if its host should have none, or has two more than another. On an idle farm it moves all such.
 func (l *Leader) rehost() {
 	if slices.ContainsFunc(l.hosts(), l.isSilent) { // it may only have stalled, and its cells would move twice
 		return
@@ -201,8 +205,9 @@ func (l *Leader) rehost() {
 		better, unfit := l.chooseHost(number), !slices.Contains(hosts, c.Host)
 		if better != c.Host && (unfit || l.hostedBeside(number, better) < l.hostedBeside(number, c.Host)) {
 			slog.Info("moving a cell", "cell", number+1, "from", c.Host, "to", better)
-			l.replace(number)
-			return
+			if l.replace(number); !l.isIdle() {
+				return
+			}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -52,13 +53,18 @@ func (s *scheduler) rehearse(ctx context.Context) {
 			return
 		}
 		records := s.finished.take()
-		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 || s.leadsBusily(ctx) {
+		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 || s.keepsToCells() || s.leadsBusily(ctx) {
 			continue
 		}
 		if sleep(ctx, s.rehearseOne(ctx, records[len(records)-1])) != nil {
 			return
 		}
 	}
+}
+
+// keepsToCells reports whether this scheduler is idle only because it is a follower whose job is to host cells.
+func (s *scheduler) keepsToCells() bool {
+	return leader.IsLargeGroup(s.roster.Members()) && s.ledger.State().HostsCell(s.config.Name)
 }
 
 // leadsBusily reports whether this scheduler is idle only because it leads, and is spared evaluations.

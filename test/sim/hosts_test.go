@@ -130,6 +130,20 @@ func (c *cluster) hostsOfCells() map[*scheduler]int {
 	return hosts
 }
 
+func TestAnIdleFarmMovesAllItsCellsAtOnce(t *testing.T) {
+	t.Parallel()
+	playCells(t, 6, threeBuilders, func(c *cluster) {
+		c.await("three hosts", time.Minute, func() bool { return len(c.hostsOfCells()) == 3 })
+		away := c.schedulers[slices.IndexFunc(c.schedulers, func(s *scheduler) bool { return s != c.leader() })]
+		away.losePower()
+		c.await("two hosts", time.Minute, func() bool { return len(c.hostsOfCells()) == 2 && c.hostsOfCells()[away] == 0 })
+		c.restore()
+		c.await("a cell to return", time.Minute, func() bool { return c.hostsOfCells()[away] > 0 })
+		c.wait(time.Second)
+		c.demand(c.hostsOfCells()[away] == 2, "the second cell has not returned with the first")
+	})
+}
+
 func TestInALargeGroupTwoFollowersHostTheCellsAndTheOthersEvaluate(t *testing.T) {
 	t.Parallel()
 	five := threeBuilders
