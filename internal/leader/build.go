@@ -20,17 +20,17 @@ type Build struct {
 	Inherited bool         // from an earlier term
 	Status    shard.Status // as its evaluator last told
 
-	evaluator *Evaluator    // nil while it has none
-	starting  bool          // it counts among its evaluator's
-	owners    []*connection // the streams on which it has been assigned, the latest last
-	moved     bool          // away from an evaluator that had stalled
-	homeOnly  bool          // another scheduler could not evaluate it
-	gaveUp    gaveUp
-	finishing bool // its result is on the way into the ledger
-	lapsing   bool // an EntriesLapsed is
-	watchers  []*watcher
-	failures  failures
-	progress  atomic.Pointer[wire.Progress]
+	evaluator *Evaluator                    // nil while it has none
+	starting  bool                          // it counts among its evaluator's
+	owners    []*connection                 // the streams on which it has been assigned, the latest last
+	moved     bool                          // away from an evaluator that had stalled
+	homeOnly  bool                          // another scheduler could not evaluate it
+	gaveUp    gaveUp                        // the evaluators that could not use the cache for it
+	finishing bool                          // its result is on the way into the ledger
+	lapsing   bool                          // so is a fact that voids some of its hits: see lapses.go
+	watchers  []*watcher                    // the clients that wait for its end
+	failures  failures                      // of its steps so far
+	progress  atomic.Pointer[wire.Progress] // what Progress returns
 }
 
 // User returns whose build it is.

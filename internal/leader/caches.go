@@ -14,7 +14,9 @@ import (
 
 // Every scheduler probes each cache node.
 const (
-	ProbeTimeout  = 800 * time.Millisecond
+	// ProbeTimeout lets a node that is frozen show within a second, together with the interval.
+	ProbeTimeout = 800 * time.Millisecond
+	// probeInterval bounds how long a node's restart goes unrecorded, for which its receipts do not count.
 	probeInterval = 200 * time.Millisecond
 	// eagerProbeInterval applies while a node waits to hear that its incarnation is recorded.
 	eagerProbeInterval = 20 * time.Millisecond

@@ -38,28 +38,30 @@ type Appointment struct {
 // A Starter has a cell begin an epoch. It returns the new streams, of the leader and of its Owner.
 type Starter func(Appointment) (CellStream, owner.Stream)
 
+// cells is the leader's side of all cells.
 type cells struct {
 	start     Starter
-	epochs    uint64 // the number of the next
-	routes    route.Table
-	all       []*cell
-	revision  uint64 // of the Map
-	inquiries []*inquiry
-	changes   []*inquiry // of builders; only the first is under way
+	epochs    uint64      // the number of the next
+	routes    route.Table // of the present division
+	all       []*cell     // by number, up to cluster.MaxCells
+	revision  uint64      // of the Map
+	inquiries []*inquiry  // that some cell has yet to answer
+	changes   []*inquiry  // of builders; only the first is under way
 
 	mu        sync.Mutex
-	recording map[message.Epoch]bool // the loop changes it under the lock
+	recording map[message.Epoch]bool // those whose facts are proposed. The loop changes it under the lock
 }
 
+// A cell is the leader's side of one, for as long as the division lasts.
 type cell struct {
-	Appointment            // zero between epochs
-	stream      CellStream // nil between epochs
-	mapped      uint64     // the revision of the Map that it has had
-	moves       []*wire.BuilderMove
-	spoken      bool // the summary is of this epoch
+	Appointment                     // zero between epochs
+	stream      CellStream          // nil between epochs
+	mapped      uint64              // the revision of the Map that it has had
+	moves       []*wire.BuilderMove // to order at the next Flush
+	spoken      bool                // the summary is of this epoch
 	hosting
-	summary   message.Summary
-	questions message.Questions[message.FarmQuestion, message.FarmReply]
+	summary   message.Summary                                            // the latest, of any epoch
+	questions message.Questions[message.FarmQuestion, message.FarmReply] // the next epoch gets those that are open
 }
 
 // Appoint begins the first epoch of each cell. The host calls it as the term begins.

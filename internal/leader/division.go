@@ -20,6 +20,7 @@ import (
 
 const (
 	// busyDivisionAfter is how long a division that no admin has asked for waits for the farm to be idle.
+	// A division holds up every step for a moment, but a large farm may never be idle.
 	busyDivisionAfter = 30 * time.Second
 	// spreadRest is the least time from one division to the next that only spreads commands, which any user can cause.
 	spreadRest = 5 * time.Minute
@@ -31,17 +32,17 @@ const (
 )
 
 type division struct {
-	farm        layout.Farm
-	fixed       int  // the number of cells that an admin has set, or 0
-	ordered     bool // an admin waits for the next division
-	underWay    bool // its fact is on the way into the ledger
-	dueFor      time.Duration
+	farm        layout.Farm   // the cell of each builder
+	fixed       int           // the number of cells that an admin has set, or 0
+	ordered     bool          // an admin waits for the next division
+	underWay    bool          // its fact is on the way into the ledger
+	dueFor      time.Duration // for which the table has not suited the farm
 	hot         []uint64      // the commands to spread at the next
 	spreadAfter time.Duration // before which no more are taken
 	uneven      bool          // at the last look
 
-	arrivals   []arrival
-	unrecorded map[string]time.Duration // when each new builder got its cell
+	arrivals   []arrival                // whose cells are between epochs
+	unrecorded map[string]time.Duration // when each new builder got its cell, for seatLasts at most
 }
 
 // An arrival is a builder that waits to hear where its cell is.

@@ -46,27 +46,33 @@ type EvaluatorStream interface {
 
 // An Evaluator is a scheduler, as one that evaluates builds.
 type Evaluator struct {
-	name        string
-	own         bool
+	name string
+	own  bool // it is the leader's scheduler
+	// trouble rises while it is silent, lags or is cut off, up to its patience, and falls slowly otherwise.
 	trouble     time.Duration
 	probation   time.Duration  // that is left
-	relapses    int            // in this probation
+	relapses    int            // how often it has lost builds in this probation, up to maxRelapses
 	lost        []shard.Handle // the builds that were taken from it on its last stream
-	deaths      [][]shard.Mark // as it last told
+	deaths      [][]shard.Mark // the builds that were at work in each of its last crashes, as it told
 	*connection                // nil between streams
 }
 
+// A connection is what lasts only as long as one stream to an evaluator. Its times are on the leader's clock of ticks.
 type connection struct {
-	stream         EvaluatorStream
-	orders         *shard.Orders // to send at the next Flush
-	greeted        bool
-	resetting      bool // it is to start afresh, and hang up
-	load           shard.Load
-	heard          time.Duration
-	sent           uint64     // orders
-	allowance      int64      // as it was last told
-	accused        shard.Mark // likewise
-	applied, cells uint64     // likewise; the second is the revision of the map
+	stream    EvaluatorStream
+	orders    *shard.Orders // to send at the next Flush, or nil
+	greeted   bool          // its first Report has come, so it may get builds
+	resetting bool          // it is to start afresh, and hang up
+	load      shard.Load    // of its last Report
+	heard     time.Duration // when that came
+
+	// What it was last told:
+	sent      uint64     // the number of orders so far
+	allowance int64      // the bytes that its wants may take
+	accused   shard.Mark // the build on trial
+	applied   uint64     // the leader's index of the ledger
+	cells     uint64     // the revision of the Map
+
 	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
 	caughtUp                  time.Duration
 	targetFacts, targetOrders uint64
@@ -74,12 +80,12 @@ type connection struct {
 	gainedFacts, gainedOrders time.Duration // when it last told of more, or had reached that target
 	reached                   time.Duration // when it last reached the cells and the cache nodes as well as others do
 
-	builds   map[shard.Handle]*Build
-	starting int // builds that have not yet come to rest
-	started  int // those that have
+	builds   map[shard.Handle]*Build // that it evaluates
+	starting int                     // those of them that have yet to state all their wants for the first time
+	started  int                     // how many have done that on this stream
 
 	checked   uint64 // the last Report whose receipts were current, and that no barrier has followed
-	verifying bool
+	verifying bool   // such a barrier is under way
 }
 
 // ConnectEvaluator takes a new stream to a scheduler, in place of any other. It returns what

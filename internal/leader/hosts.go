@@ -20,15 +20,18 @@ import (
 // All who need a cell can reach the leader, if need be by a relay. So a cell that somebody cannot reach comes there.
 
 const (
-	// hostPatience is the silence of a cell, or the lag of its ledger, after which it is replaced.
+	// hostPatience is the silence of a cell, or the lag of its ledger, after which it is replaced. It outlasts a
+	// collection of garbage and a slow sync, and a new epoch costs every builder of the cell a new stream.
 	hostPatience = 2 * time.Second
 	// pausePatience is that silence, if nothing else in its host's process speaks either. It is what a leader gets.
 	pausePatience = 700 * time.Millisecond
 	// cutPatience is how long a cell may lack a stream to another, or a scheduler or the cache that the leader has.
+	// It is above hostPatience, so that a dead host is replaced before those that miss it are blamed.
 	cutPatience = 3 * time.Second
 	// A scheduler that has lost a cell gets none for a time, which doubles while it loses more.
 	shortestBar, longestBar = 15 * time.Second, 8 * time.Minute
-	// rehostInterval is the least time between two moves that only even out the schedulers.
+	// rehostInterval is the least time between two moves that only even out the schedulers, so that the
+	// builders of one cell are back before the next moves.
 	rehostInterval = 5 * time.Second
 	// largeGroup is the fewest schedulers that leave two for each job, beside the leader.
 	largeGroup, fewestHosts = 5, 2
@@ -53,6 +56,7 @@ type watch struct {
 	cutFor   time.Duration // for which some peer, owner or the cache has been out of its reach
 }
 
+// A bar keeps cells from a scheduler until some time. Its length is remembered for the next.
 type bar struct{ until, length time.Duration }
 
 // hosts returns the other schedulers that may get a cell.
@@ -67,7 +71,7 @@ func (l *Leader) isSilent(name string) bool {
 	return l.config.IsSilent != nil && l.config.IsSilent(name)
 }
 
-// IsLargeGroup reports whether hosts of cells evaluate nothing. It counts the schedulers that are down too, so that none
+// IsLargeGroup reports whether hosts of cells evaluate nothing. It counts those that are down too, so that no scheduler
 // changes its job because of another's fault.
 func IsLargeGroup(members cluster.Members) bool { return len(members.Schedulers) >= largeGroup }
 

@@ -85,6 +85,7 @@ type Config struct {
 
 // A Leader belongs to one loop, which calls Flush after each batch of other calls.
 type Leader struct {
+	// Owner has Bazel's actions, and carries the questions about builds to the cells.
 	Owner *owner.Owner
 
 	registrar  *registrar
@@ -96,29 +97,32 @@ type Leader struct {
 	serial     uint64        // numbers proposals
 	counts     Counts
 
-	inherited []*wire.Build
-	builds    map[string]*Build
-	handles   map[shard.Handle]*Build
-	latest    map[group]*Build
+	// These hold unfinished builds, whose number the gate bounds.
+	inherited []*wire.Build           // those of earlier terms, until Resume
+	builds    map[string]*Build       // by id
+	handles   map[shard.Handle]*Build // the same, by their names on streams
+	latest    map[group]*Build        // the one that has superseded the others of its group
 
 	cells    cells
 	division division
-	bars     map[string]bar // by scheduler
+	bars     map[string]bar // by scheduler: until when it gets no cell, since it has lost one
 
-	evaluators []*Evaluator // in order, since maps have none
-	unassigned []*Build
+	evaluators []*Evaluator // one for each scheduler that has connected; in order, since maps have none
+	unassigned []*Build     // the line of those that wait for an evaluator. Some may need none by now
 	runs       runs
 	workload   workload
 	trial      trial
-	stamped    []content.Receipt // see shard.Report
+	stamped    []content.Receipt // one for each cache node: see shard.Report
 
-	gate        *admission.Gate
-	lines       []float64                      // see noteLine
-	delays      []time.Duration                // see noteDelay
-	unsettled   []*submission                  // they wait for the builders' images
-	submissions map[uint64]*submission         // by proposal
-	pinning     map[uint64]func(state.Verdict) // likewise
-	awaiting    map[uint64]func()              // likewise
+	gate   *admission.Gate
+	lines  []float64       // the last lineTicks of them: see noteLine
+	delays []time.Duration // the last delayTicks of them: see noteDelay
+	// unsettled submissions wait for the builders' images, for imageWait at most.
+	unsettled []*submission
+	// These wait for a fact to be applied, by its proposal's number.
+	submissions map[uint64]*submission
+	pinning     map[uint64]func(state.Verdict)
+	awaiting    map[uint64]func()
 }
 
 // New takes over from the ledger's state at the start of a term. The host must call Resume and Appoint first.

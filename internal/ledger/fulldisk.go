@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// spaceInterval is the pause before a write to a full disk is tried again. A try is cheap, and the member is stalled.
 const spaceInterval = 200 * time.Millisecond
 
 // A patientFS turns a full disk into a slow one: it waits for space. Pebble cannot go on after

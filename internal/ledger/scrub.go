@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// scrubInterval finds rot long before a second copy is likely to have any.
 	scrubInterval = 6 * time.Hour
 	// A scrub rests after every scrubBurst keys, and so takes a small part of one core.
 	scrubBurst = 10_000

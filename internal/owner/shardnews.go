@@ -11,10 +11,10 @@ import (
 type news struct {
 	report  *shard.Report // the shard's latest, without its updates, unless the leader has had it
 	last    shard.Report  // only the serial and the load
-	changed []*shardBuild
-	due     bool // the next report need not wait
-	pressed bool // the leader must hear now, even without one
-	orders  uint64
+	changed []*shardBuild // those with an update for the next report
+	due     bool          // the next report need not wait
+	pressed bool          // the leader must hear now, even without one
+	orders  uint64        // how many of the leader's the shard has had
 }
 
 func (s *ShardOwner) noteReport(report *shard.Report) {

@@ -12,7 +12,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// keptAfterEnd is how long a build's timings wait for the leader to have them stored.
+// keptAfterEnd is how long a build's timings wait for the leader to have them stored. The leader asks after
+// a second, and gives up ten seconds later.
 const keptAfterEnd = 12 * time.Second
 
 // ShardConfig describes the streams of a ShardOwner. No function may block.
@@ -54,17 +55,17 @@ type shardBuild struct {
 	status   *shard.Status // as the shard last told, since it was assigned
 	update   *shard.Update // for the leader's next Report
 	guesses  map[shard.Handle]*Guess
-	ended    time.Duration // 0 until it has
-	leaving  []func(ended bool)
+	ended    time.Duration      // 0 until it has
+	leaving  []func(ended bool) // see WhenLeft
 }
 
 type toShard struct {
 	orders  *shard.Orders // the owner's own, to send at the next Flush
-	sent    uint64
-	passed  []uint64 // the numbers of the leader's orders among those, until the shard has them
-	accused shard.Mark
-	applied uint64 // the highest index of any answer or order
-	taken   int    // wants, since the shard was last told
+	sent    uint64        // how many orders the shard has been sent
+	passed  []uint64      // the numbers of the leader's orders among those, until the shard has them
+	accused shard.Mark    // as in the leader's last orders
+	applied uint64        // the highest index of any answer or order
+	taken   int           // wants, since the shard was last told
 }
 
 // NewShardOwner returns one that has no build. The leader's first orders say where the cells are.

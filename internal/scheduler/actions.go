@@ -27,8 +27,10 @@ func (a actions) FindActions(ctx context.Context, request *wire.FindActionsReque
 		return nil, status.Error(codes.InvalidArgument, "an id is no digest")
 	}
 	all := make([]*wire.FoundAction, len(ids))
-	behaviours := make([]byte, len(ids)) // a gateway of 0.8 states none
-	copy(behaviours, request.GetBehaviours())
+	behaviours := request.GetBehaviours()
+	if len(behaviours) != len(ids) {
+		return nil, status.Error(codes.InvalidArgument, "each id needs its behaviour")
+	}
 	var open []int
 	for i := range all {
 		all[i], open = new(wire.FoundAction), append(open, i)

@@ -20,6 +20,7 @@ import (
 
 // This file keeps the leader's stream to each scheduler's shard open.
 
+// reopenPause keeps a stream that fails at once from spinning, and adds little to a failover.
 const reopenPause = 20 * time.Millisecond
 
 // An evaluatorStream is the leader's end.

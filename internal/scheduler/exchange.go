@@ -61,6 +61,7 @@ func (c *colleagues) close() {
 	}
 }
 
+// A stream ends after six missed heartbeats. The leader judges a cell sooner, by its reports.
 const exchangeHeartbeat, exchangeSilence = 500 * time.Millisecond, 3 * time.Second
 
 type pieceStream interface {

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// forgetPoll is short beside any retention time.
 	forgetPoll = time.Second
 	// A day's builds go in small facts with pauses between, so that no other fact waits for them.
 	buildsPerFact = 256

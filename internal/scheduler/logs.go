@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	// logPoll is soon enough for a person who reads along.
 	logPoll = 100 * time.Millisecond
 	// After a shorter excerpt a follower pauses, so that a step that prints a steady trickle costs little.
 	caughtUpBytes = 64 << 10

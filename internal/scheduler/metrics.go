@@ -134,6 +134,7 @@ func classify(name step.FailureName) string {
 	}
 }
 
+// loopPatience is how long the leader's loop may take to answer, and count as ready. That is twenty of its ticks.
 const loopPatience = 2 * time.Second
 
 // Unready implements monitor.Subject.

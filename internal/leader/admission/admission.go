@@ -21,7 +21,8 @@ const (
 
 	// maxEvaluationLine is in builds for each processor.
 	maxEvaluationLine = 16
-	maxLedgerWait     = time.Second
+	// maxLedgerWait is a hundred ordinary commits. Each step on a build's critical path would wait as long.
+	maxLedgerWait = time.Second
 	// maxTurn is the longest wait for a first slot. From half of it, only users with nothing in line get in.
 	maxTurn = 8 * time.Second
 
@@ -29,6 +30,7 @@ const (
 	standingBacklog = 15 * time.Second
 	drainingBacklog = 30 * time.Second
 
+	// A refusal's retry-after is in whole seconds. A longer one than a minute would leave a recovered farm idle.
 	shortestWait = time.Second
 	longestWait  = time.Minute
 )
@@ -55,13 +57,13 @@ type Refusal struct {
 
 // A Gate counts unfinished builds. It is not safe for concurrent use.
 type Gate struct {
-	limit      int
-	total      int
-	window     window
-	unfinished map[string]int
-	tickets    map[string]ticket // by build
-	lastLeft   time.Time
-	gap        time.Duration // between two builds' ends, smoothed
+	limit      int               // of unfinished builds, up to MaxUnfinished
+	total      int               // unfinished builds
+	window     window            // a lower limit, while the schedulers are overloaded
+	unfinished map[string]int    // by user
+	tickets    map[string]ticket // of refused builds, by id; up to maxTickets
+	lastLeft   time.Time         // when a build last ended
+	gap        time.Duration     // between two builds' ends, smoothed
 }
 
 // NewGate returns a Gate that also refuses at maxBuilds unfinished builds, unless that is 0.

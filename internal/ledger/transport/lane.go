@@ -12,7 +12,9 @@ import (
 )
 
 const (
+	// queuedMessages is four times what Raft may have in flight to one follower.
 	queuedMessages = 4096
+	// redialInterval is under a tick, so a member that returns misses no heartbeat for it.
 	redialInterval = 20 * time.Millisecond
 )
 

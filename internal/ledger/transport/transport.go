@@ -23,13 +23,15 @@ import (
 )
 
 const (
+	// witnessTimeout only ends a call that is stuck. The replica asks again much sooner.
 	witnessTimeout = 10 * time.Second
 
 	// While the replica waits for its disk, pulses tell the others that the process is alive,
 	// so that one slow sync causes no election. They stop after maxStall, so that a stuck disk does.
 	pulseInterval = 150 * time.Millisecond
 	maxStall      = 3 * time.Second
-	upInterval    = 900 * time.Millisecond
+	// upInterval is six pulses, so that status shows a dead scheduler within a second.
+	upInterval = 900 * time.Millisecond
 	// quietInterval is three pulses, and less than the silence after which a leader is replaced.
 	quietInterval = 500 * time.Millisecond
 
