@@ -19,4 +19,15 @@ Between a generator's end and its report, the heap may also grow twice as far be
 
 So a generator that keeps a builder's only core busy throughout gains nothing. One that waits, or leaves a core free, gains about 90 ms.
 
+## When the text is the same
+
+On 1,000 builders, sealing configure's recipe still took 73 ms on average. The real seal read 8 MB into new pages and went through every section. Two generators on one builder also spoiled each other's preparation, since a `seal.Memory` knows only the last nodes of a section, and the second gave up if the first was sealing.
+
+Most commits leave the text as it was. So the seal of the sample now notes each answer that it got about a file or directory (`outputs/rehearsal.go`). If the generator writes the same bytes, and its files give the same answers, that seal is the result. Anything else falls back on the real seal.
+Checking that the step wrote nothing but its recipe would have been simpler, but real generators also write logs and caches.
+
+`BenchmarkGeneratedRecipe/long` on one core of a busy machine, side by side, took 11.8, 12.6 and 13.0 ms to seal without this, and 4.5, 4.9 and 5.1 ms with it. That has one generator at a time, and cheap pages.
+
+`TestARehearsalServesOnlyIfTheRunLeftTheSame` has 14 cases.
+
 **Outputs.** A builder with one core now copies a step's outputs to its own cache after the upload, where it did so beside the packing. That is a few milliseconds for each megabyte [while pages are dear](fresh-pages.md), and is unmeasured.

@@ -3,6 +3,8 @@ package content
 import (
 	"bytes"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -44,6 +46,14 @@ func (b *Bundle) Add(blobs ...*Blob) {
 			b.blobs[blob.Digest] = blob
 		}
 	}
+}
+
+// AddAll puts in the blobs that were added to another bundle.
+func (b *Bundle) AddAll(other *Bundle) {
+	other.mu.Lock()
+	blobs := slices.Collect(maps.Values(other.blobs))
+	other.mu.Unlock()
+	b.Add(blobs...)
 }
 
 // A Catalog holds files that are too many to add to a Bundle one by one.

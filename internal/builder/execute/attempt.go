@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/enclosed"
@@ -45,6 +46,7 @@ type Attempt struct {
 	root      root
 	result    *outputs.Result
 	sample    []*content.Blob
+	rehearsal atomic.Pointer[outputs.Rehearsal]
 	workspace *workspace // nil for an ordinary step
 	action    *action    // nil for the step of a recipe
 	fetchDir  string     // "" for a step of another kind
@@ -149,7 +151,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if len(task.Sample) > 0 && task.Sample[0].Path != habitName {
 		warming, stop := context.WithCancel(ctx)
 		defer stop()
-		go e.warmUp(warming, task.Sample[0], inputs.Root, task.Usual >= briefRun)
+		go e.warmUp(warming, task.Sample[0], inputs, task.Usual >= briefRun, a.rehearsal.Store)
 	}
 	err = a.spawn(ctx, task, command, output)
 	leaveRoom()
@@ -219,7 +221,7 @@ func (a *Attempt) source(inputs *trees.Inputs) outputs.Source {
 	source := outputs.Source{
 		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, MostHoles: e.sandbox.Limits().DiskBytes,
 		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns,
-		Sending: e.config.Sending,
+		Sending: e.config.Sending, Rehearsal: a.rehearsal.Load(),
 	}
 	if a.workspace != nil {
 		source.Workspace = a.workspace.Workspace

@@ -2,11 +2,13 @@ package execute
 
 import (
 	"context"
-	"path"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -17,10 +19,11 @@ import (
 
 // Sealing a large recipe takes ten times as long on a builder that has sealed none like it. So one builder stores the
 // text that a generator wrote, as a sample, and later leases of that generator name it. A builder seals the sample
-// while the generator runs. Only its seal.Memory is the better for that, and a Memory never changes a result.
+// while the generator runs, which fills its seal.Memory.
 //
 // Beside a long generator it does so each time, among the new inputs, and stores the outcome. If the generator then
-// writes much the same, its pages are already made, and in the cache. See journal/sealing-ahead.md.
+// writes much the same, its pages are already made, and in the cache. If it writes just the same, that seal serves.
+// See journal/sealing-ahead.md.
 const (
 	// leastSampleBytes take a few tens of milliseconds to seal.
 	leastSampleBytes = 2 << 20
@@ -32,7 +35,7 @@ const (
 )
 
 type samples struct {
-	sealing sync.Mutex          // one at a time, which bounds their memory
+	sealing *semaphore.Weighted // one at a time, which bounds their memory
 	known   *memo.Table[[]byte] // by a sample's digest, the latest text of its generator
 
 	mu          sync.Mutex
@@ -41,40 +44,44 @@ type samples struct {
 
 func newSamples() *samples {
 	weigh := func(text []byte) int64 { return int64(len(text)) }
-	return &samples{known: memo.New(2*seal.MaxRememberedBytes, weigh)}
+	return &samples{sealing: semaphore.NewWeighted(1), known: memo.New(2*seal.MaxRememberedBytes, weigh)}
 }
 
 func isSampleSize(bytes int64) bool {
 	return bytes >= leastSampleBytes && bytes <= seal.MaxRememberedBytes
 }
 
-// warmUp seals a sample among a step's inputs. For a brief step it does so only once. A failure costs only time.
-func (e *Executor) warmUp(ctx context.Context, sample content.Mount, inputs *trees.Tree, isLong bool) {
-	bundle := &content.Bundle{Fresh: true, Bulk: true}
-	if sealed, ok := e.sealSample(ctx, sample, inputs, isLong, bundle); ok && isLong {
-		_, _ = e.config.Store.Upload(ctx, bundle, []content.Ref{sealed})
+// warmUp seals a sample among a step's inputs, and hands that over. For a brief step it does so only once.
+// A failure costs only time.
+func (e *Executor) warmUp(
+	ctx context.Context, sample content.Mount, inputs *trees.Inputs, isLong bool, take func(*outputs.Rehearsal),
+) {
+	rehearsal := e.sealSample(ctx, sample, inputs, isLong)
+	if take(rehearsal); rehearsal != nil && isLong {
+		rehearsal.Bundle.Fresh, rehearsal.Bundle.Bulk = true, true
+		_, _ = e.config.Store.Upload(ctx, &rehearsal.Bundle, []content.Ref{rehearsal.Sealed.Ref})
 	}
 }
 
+// sealSample may return nil. Only beside a long step does it wait for its turn.
 func (e *Executor) sealSample(
-	ctx context.Context, sample content.Mount, inputs *trees.Tree, again bool, bundle *content.Bundle,
-) (sealed content.Ref, ok bool) {
+	ctx context.Context, sample content.Mount, inputs *trees.Inputs, isLong bool,
+) *outputs.Rehearsal {
 	s := e.samples
-	text, known := s.known.Get(sample.Node.Digest)
-	if known && !again || !isSampleSize(sample.Node.Size) || !s.sealing.TryLock() {
-		return sealed, false
+	if _, known := s.known.Get(sample.Node.Digest); known && !isLong || !isSampleSize(sample.Node.Size) ||
+		!s.sealing.TryAcquire(1) && (!isLong || s.sealing.Acquire(ctx, 1) != nil) {
+		return nil
 	}
-	defer s.sealing.Unlock()
+	defer s.sealing.Release(1)
+	text, known := s.known.Get(sample.Node.Digest)
 	if !known && e.config.Store.Fetch(ctx, []content.Ref{sample.Node.Ref}, func(_ content.Ref, data []byte) error {
 		text = s.known.Add(sample.Node.Digest, data)
 		return nil
 	}) != nil {
-		return sealed, false
+		return nil
 	}
-	sealer := seal.NewSealer(sampleFiles{sample.Path, text, inputs}, bundle)
-	sealer.Memory = e.sealed
-	node, _, err := sealer.Seal(ctx, sample.Path)
-	return node.Ref, err == nil
+	rehearsal, _ := outputs.Rehearse(ctx, outputs.RecipeFile{Path: sample.Path, Text: text}, inputs, e.sealed)
+	return rehearsal
 }
 
 // noteSample follows a generator's run. It keeps the text for the next, or else offers a sample.
@@ -136,43 +143,4 @@ func (a *Attempt) StoreSample(ctx context.Context) {
 		bundle.Add(blob)
 		_, _ = a.executor.config.Store.Upload(ctx, bundle, []content.Ref{blob.Ref})
 	}
-}
-
-// sampleFiles show a sample among inputs. What the generator wrote beside it is unknown, and passes for empty files.
-type sampleFiles struct {
-	name   string
-	text   []byte
-	inputs *trees.Tree
-}
-
-func (f sampleFiles) Locate(_ context.Context, name string) (string, error) {
-	return path.Clean(name), nil
-}
-
-func (f sampleFiles) Read(_ context.Context, name string) ([]byte, error) {
-	if name != f.name {
-		return []byte("{}"), nil
-	}
-	return f.text, nil
-}
-
-func (f sampleFiles) Resolve(_ context.Context, paths []string) ([]content.Node, error) {
-	nodes := make([]content.Node, len(paths))
-	for i, name := range paths {
-		if nodes[i] = f.inputs.Find(path.Clean(name)); nodes[i].Kind != content.KindFile && nodes[i].Kind != content.KindDirectory {
-			nodes[i] = content.File(content.Empty, false)
-		}
-	}
-	return nodes, nil
-}
-
-func (f sampleFiles) Listing(name string) *content.Directory {
-	tree := f.inputs
-	if name = path.Clean(name); name != "." {
-		_, tree = tree.Locate(name)
-	}
-	if tree == nil {
-		return nil
-	}
-	return tree.Directory
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
@@ -31,7 +32,7 @@ func TestASampleSparesTheNextSealItsWorkAndChangesNoResult(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			r.warmUp(t.Context(), attempt.Sample[0], inputs.Root, false)
+			r.warmUp(t.Context(), attempt.Sample[0], inputs, false, func(*outputs.Rehearsal) {})
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -54,9 +55,8 @@ func TestASampleSparesTheNextSealItsWorkAndChangesNoResult(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.warmUp(t.Context(), attempt.Sample[0], inputs.Root, true)
-	var sealed content.Bundle
-	guess, _ := r.sealSample(t.Context(), attempt.Sample[0], inputs.Root, true, &sealed)
+	r.warmUp(t.Context(), attempt.Sample[0], inputs, true, func(*outputs.Rehearsal) {})
+	guess := r.sealSample(t.Context(), attempt.Sample[0], inputs, true).Sealed
 	if _, stored := r.store.Get(guess.Digest); !stored {
 		t.Error("beside a long generator, a known sample was not sealed and stored again")
 	}

@@ -27,6 +27,7 @@ type Source struct {
 	Trees     *trees.Cache // learns the directories that the step made
 	Blobs     *blobs.Cache // gives the inputs that are recipe files
 	Sealed    *seal.Memory // of earlier steps' recipes
+	Rehearsal *Rehearsal   // may be nil
 	Turns     *priority.Queue
 	Sending   func(bytes int) // if set, hears of what an upload reads from the step's files
 
@@ -164,6 +165,9 @@ func (c *collector) inputRecipes() (refs []content.Ref) {
 }
 
 func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {
+	if adopted, err := c.adoptRehearsal(ctx, path); adopted {
+		return c.Rehearsal.Sealed, err
+	}
 	if c.sealer == nil {
 		c.sealer = c.newSealer(c)
 	}
