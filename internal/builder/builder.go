@@ -77,6 +77,7 @@ type builder struct {
 	table       *leases.Table
 	jobs        map[leases.Name]*job
 	runner      *runner            // nil only while the table has a problem
+	stopped     []stoppedLog       // oldest first
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
 	prefetching int

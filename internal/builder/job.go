@@ -26,6 +26,7 @@ const (
 
 // A job is the goroutine of one lease.
 type job struct {
+	step       step.ID
 	interrupt  context.CancelFunc
 	reupload   chan bool // at most a true, and the false that overtakes it
 	returnable bool
@@ -50,11 +51,12 @@ func (b *builder) apply(effects leases.Effects) {
 		r := b.runner
 		ctx, interrupt := context.WithCancel(r.ctx)
 		j := &job{interrupt: interrupt, returnable: lease.GetReturnable(), reupload: make(chan bool, 2)}
-		b.jobs[leases.NameOf(lease.GetName())] = j
+		j.step, b.jobs[leases.NameOf(lease.GetName())] = wire.ToDigest(lease.GetId()), j
 		r.jobs.Go(func() { b.work(ctx, r, j, lease) })
 	}
 	for _, name := range effects.Stop {
 		b.jobs[name].interrupt()
+		b.keepLog(b.jobs[name])
 	}
 }
 

@@ -41,7 +41,11 @@ func (c *Cell) takeQuestion(o *Owner, question message.Numbered[message.BuildQue
 		// A builder may still answer a question of an earlier epoch.
 		number := xxhash.Sum64(fmt.Append(nil, c.config.Epoch, c.builders.nextSerial()))
 		c.builders.excerpts[number] = excerptQuestion{asked.Builder, c.now, o, question.Serial}
-		c.dispatcher.AskForLog(asked.Builder, &wire.LogExcerpt{Question: number, Lease: asked.Lease, Offset: asked.Offset})
+		excerpt := &wire.LogExcerpt{Question: number, Lease: asked.Lease, Offset: asked.Offset}
+		if asked.Lease == nil {
+			excerpt.Step = asked.Step[:]
+		}
+		c.dispatcher.AskForLog(asked.Builder, excerpt)
 	default:
 		o.questions = append(o.questions, question)
 	}

@@ -18,6 +18,7 @@ type logJSON struct {
 func newLogsCommand() *cobra.Command {
 	var c console
 	var follow, raw bool
+	var attempt uint32
 	command := &cobra.Command{
 		Use:   "logs ID STEP",
 		Short: "Print what a step has printed, while it runs or afterwards",
@@ -39,14 +40,17 @@ STEP is a name, or an id from 'quarry steps'.`,
 				}
 				return c.flush()
 			}}
-			err := farm.Log(ctx, args[0], args[1], follow, func(piece *wire.LogPiece) error {
+			show := func(piece *wire.LogPiece) error {
 				if note := piece.GetNote(); len(note) > 0 {
 					c.notef("quarry: %s", note)
 				}
 				_, err := printed.Write(piece.GetData())
 				return err
-			})
-			return cmp.Or(err, printed.Close())
+			}
+			if attempt > 0 {
+				return cmp.Or(farm.LogOfAttempt(ctx, args[0], args[1], attempt, show), printed.Close())
+			}
+			return cmp.Or(farm.Log(ctx, args[0], args[1], follow, show), printed.Close())
 		}),
 	}
 	c.addFlag(command)
@@ -56,6 +60,8 @@ STEP is a name, or an id from 'quarry steps'.`,
 	// Keeps every byte. Off, since a step's control characters would act on the terminal. Turn it on to save a log, or
 	// to see a trusted step's colours. Unmeasured; no journal entry.
 	command.Flags().BoolVar(&raw, "raw", false, "print the bytes as they are, with colours and control characters")
+	command.Flags().Uint32Var(&attempt, "attempt", 0, "print the log of attempt `N`, from 1, in place of the last")
+	command.MarkFlagsMutuallyExclusive("attempt", "follow")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	return command
 }

@@ -81,6 +81,24 @@ func (c *Client) Compare(ctx context.Context, build, step, against string) (*wir
 // Nothing is repeated after a change of leader.
 func (c *Client) Log(ctx context.Context, build, step string, follow bool, visit func(*wire.LogPiece) error) error {
 	request := &wire.LogRequest{Step: &wire.StepRequest{Build: build, Step: []byte(step)}, Follow: follow}
+	return c.readLog(ctx, request, visit)
+}
+
+// LogOfAttempt is Log for one attempt that has ended, from 1. Only those that failed by the step's own fault count.
+func (c *Client) LogOfAttempt(
+	ctx context.Context, build, step string, attempt uint32, visit func(*wire.LogPiece) error,
+) error {
+	request := &wire.LogRequest{Step: &wire.StepRequest{Build: build, Step: []byte(step)}, FailedAttempt: attempt}
+	heeded := false
+	return c.readLog(ctx, request, func(piece *wire.LogPiece) error {
+		if heeded = heeded || piece.GetFailedAttempt() == attempt; !heeded {
+			return inputErrorf("the leader is of release 0.9, which keeps only the log of a step's last attempt")
+		}
+		return visit(piece)
+	})
+}
+
+func (c *Client) readLog(ctx context.Context, request *wire.LogRequest, visit func(*wire.LogPiece) error) error {
 	return c.inquire(ctx, func(ctx context.Context, insight wire.InsightClient) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

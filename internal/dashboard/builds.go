@@ -136,7 +136,8 @@ func (d *Dashboard) stage(r *http.Request) (buildStage, error) {
 
 type buildView struct {
 	buildState
-	Failures excerpt[*failureView]
+	Failures []*failureView // the first few, with their logs
+	Others   excerpt[*step.Failure]
 	Failed   int64           // a cancellation is not counted
 	Silent   map[string]bool // builders
 }
@@ -147,7 +148,7 @@ func (v buildView) tabTitle() string {
 
 // Final says that the page will not change any more.
 func (v buildView) Final() bool {
-	return v.Result != nil && !slices.ContainsFunc(v.Failures.Rows, func(f *failureView) bool { return f.Pending })
+	return v.Result != nil && !slices.ContainsFunc(v.Failures, func(f *failureView) bool { return f.Pending })
 }
 
 func (d *Dashboard) build(r *http.Request, now *health) (view buildView, err error) {
@@ -160,23 +161,23 @@ func (d *Dashboard) build(r *http.Request, now *health) (view buildView, err err
 		view.Silent[builder.GetName()] = !builder.GetUp()
 	}
 	var failures []*step.Failure
-	for _, failure := range view.GetFailures() {
+	for _, failure := range slices.Concat(view.GetFailures(), view.GetMoreFailures()) {
 		failures = append(failures, wire.ToFailure(failure))
 	}
 	if view.Result != nil && view.Result.Failure != nil {
 		failures = slices.Concat([]*step.Failure{view.Result.Failure}, view.Result.LaterFailures)
 	}
-	shown := first(maxFailureRows, failures)
-	shown.More = max(shown.More, view.GetFailed()-int64(len(shown.Rows)))
-	view.Failures = excerpt[*failureView]{make([]*failureView, len(shown.Rows)), shown.More}
-	if view.Failed = int64(len(shown.Rows)) + shown.More; len(failures) > 0 && failures[0].Name == step.Cancelled {
+	shown := first(maxFailureRows, failures).Rows
+	view.Failed, view.Failures = max(int64(len(failures)), view.GetFailed()), make([]*failureView, len(shown))
+	view.Others = excerpt[*step.Failure]{failures[len(shown):], view.Failed - int64(len(failures))}
+	if len(failures) > 0 && failures[0].Name == step.Cancelled {
 		view.Failed--
 	}
 	var logs sync.WaitGroup // so that a silent cache is waited for once
-	for i, failure := range shown.Rows {
+	for i, failure := range shown {
 		logs.Go(func() {
-			view.Failures.Rows[i] = d.failure(id, failure)
-			view.Failures.Rows[i].Place = i
+			view.Failures[i] = d.failure(id, failure)
+			view.Failures[i].Place = i
 		})
 	}
 	logs.Wait()

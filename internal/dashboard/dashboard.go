@@ -9,6 +9,7 @@
 //   - No request changes anything.
 //   - Users' text is escaped by html/template or set as textContent, and the content
 //     security policy allows no script or style but the embedded files.
+//   - Users' files are served as plain text or as attachments, in a sandbox (files.go).
 //
 // A browser opens only six connections to one host, so no request waits for news: pages poll.
 // All tabs share each answer (questions.go) and each live log (follower.go), so more tabs cost the cluster nothing.
@@ -26,6 +27,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/safe"
 )
@@ -66,6 +68,9 @@ func New(farm *client.Client, audience Audience) *Dashboard {
 	mux.Handle("GET /builds/{id}/timeline", ofBuild(data(d, d.timeline)))
 	mux.Handle("GET /builds/{id}/tail", ofBuild(data(d, d.tail)))
 	mux.Handle("GET /builds/{id}/log", ofBuild(d.log))
+	mux.Handle("GET /directory", page(d, "Builds", "directory", d.directory))
+	mux.HandleFunc("GET /text", d.text)
+	mux.HandleFunc("GET /file", d.download)
 	mux.Handle("GET /assets/{file}", http.FileServerFS(files))
 	d.routes = http.StripPrefix(strings.TrimSuffix(d.Root(), "/"), mux)
 	return d
@@ -173,8 +178,21 @@ func isRefusal(err error) bool {
 	return errors.Is(err, client.ErrNotAllowed) || errors.Is(err, failover.ErrRefused)
 }
 
+// A requestError is the dashboard's own refusal.
+type requestError struct {
+	status int
+	text   string
+}
+
+func (e *requestError) Error() string { return e.text }
+
+// isPassing reports whether asking again may help.
+func isPassing(err error) bool { return statusOf(err) == http.StatusServiceUnavailable }
+
 func statusOf(err error) int {
-	if isBadInput(err) {
+	if refusal, own := errors.AsType[*requestError](err); own {
+		return refusal.status
+	} else if _, gone := errors.AsType[*content.MissingError](err); gone || isBadInput(err) {
 		return http.StatusNotFound
 	} else if isRefusal(err) {
 		return http.StatusForbidden

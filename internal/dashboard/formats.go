@@ -33,6 +33,8 @@ func formats() template.FuncMap {
 		"minus":     func(a, b int64) int64 { return a - b },
 		"plus":      func(a, b int64) int64 { return a + b },
 		"over":      func(a, b int64) int64 { return a / b },
+		"link":      linkTo,
+		"resolved":  func(f *step.Failure) bool { return f.ID != step.ID{} },
 		"gain":      gain,
 		"failure":   failureInWords,
 		"ownLabel":  wire.IsOwnLabel,

@@ -46,6 +46,8 @@ type questions struct {
 	usage      question[int64, farmUsage]
 	compare    question[pair, *comparison]
 	earlier    question[string, string]
+	directory  question[content.Ref, []content.Entry]
+	reports    question[content.Ref, *reportsView]
 	firstError question[content.Ref, logExcerpt]
 	conflicts  question[string, []step.Conflict] // by build, or ""
 }
@@ -89,6 +91,12 @@ func newQuestions(farm *client.Client) questions {
 		}),
 		step: share(workPatience, long, func(ctx context.Context, s stepStage) (*wire.ResolvedStep, error) {
 			return farm.Resolve(ctx, s.build, s.step)
+		}),
+		directory: share(workPatience, briefly, func(ctx context.Context, ref content.Ref) ([]content.Entry, error) {
+			return loadDirectory(ctx, farm, ref)
+		}),
+		reports: share(workPatience, long, func(ctx context.Context, ref content.Ref) (*reportsView, error) {
+			return loadReports(ctx, farm, ref)
 		}),
 		firstError: share(lookPatience, long, func(ctx context.Context, log content.Ref) (logExcerpt, error) { return loadFirstError(ctx, farm, log) }),
 		conflicts:  share(2*lookPatience, byCost, farm.ConflictsOf),

@@ -31,20 +31,22 @@ type stepStage struct {
 }
 
 type stepView struct {
-	Build   string
-	Step    string // as it was asked for
-	Name    string
-	State   string
-	Detail  string
-	ID      string
-	Builder string
-	Entry   *step.Entry
-	Failure *failureView
-	Command string // that prints its log
-	Run     string // its own command
-	Why     *rerunView
-	Checked bool // Entry is of the run that the build compares with
-	Final   bool // the page will not change
+	Build    string
+	Step     string // as it was asked for
+	Name     string
+	State    string
+	Detail   string
+	ID       string
+	Builder  string
+	Entry    *step.Entry
+	Failure  *failureView
+	Command  string // that prints its log
+	Run      string // its own command
+	Why      *rerunView
+	Attempts []*wire.FailedAttempt
+	Reports  *reportsView
+	Checked  bool // Entry is of the run that the build compares with
+	Final    bool // the page will not change
 }
 
 func (v stepView) tabTitle() string { return name(v.Name) }
@@ -87,7 +89,9 @@ func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
 	}
 	view.ID, view.Entry = wire.ToDigest(found.GetId()).String(), wire.ToEntry(found.GetEntry())
 	view.Command = "quarry logs " + found.GetBuild().GetId() + " " + cmp.Or(shellWord(asked.step), shortID(found.GetId()))
-	view.Checked = found.GetChecked()
+	view.Checked, view.Attempts = found.GetChecked(), found.GetFailedAttempts()
+	view.Reports = d.reports(wire.ToRef(found.GetReports()))
+	view.Final = view.Final && (view.Reports == nil || !view.Reports.Pending)
 	switch view.Failure = d.failure(asked.build, wire.ToFailure(found.GetFailure())); {
 	case view.Failure != nil:
 		view.State, view.Builder = "failed", view.Failure.Builder
@@ -138,14 +142,18 @@ func (d *Dashboard) log(w http.ResponseWriter, r *http.Request) {
 		return err
 	}}
 	asked, err := stepOf(r), d.health().err
-	if err == nil {
-		err = d.farm.Log(r.Context(), asked.build, asked.step, false, func(piece *wire.LogPiece) error {
-			if note := piece.GetNote(); len(note) > 0 {
-				_, _ = fmt.Fprintf(&printed, "[%s]\n", note) // the next write fails too
-			}
-			_, err := printed.Write(piece.GetData())
-			return err
-		})
+	show := func(piece *wire.LogPiece) error {
+		if note := piece.GetNote(); len(note) > 0 {
+			_, _ = fmt.Fprintf(&printed, "[%s]\n", note) // the next write fails too
+		}
+		_, err := printed.Write(piece.GetData())
+		return err
+	}
+	attempt, _ := strconv.ParseUint(r.FormValue("attempt"), 10, 32) // or else the last
+	if err == nil && attempt > 0 {
+		err = d.farm.LogOfAttempt(r.Context(), asked.build, asked.step, uint32(attempt), show)
+	} else if err == nil {
+		err = d.farm.Log(r.Context(), asked.build, asked.step, false, show)
 	}
 	if err = cmp.Or(err, printed.Close()); err != nil && !began {
 		http.Error(w, reasonOf(err), statusOf(err))

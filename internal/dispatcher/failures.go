@@ -30,6 +30,7 @@ func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
 	}
 	t.failed = max(t.failed, a.failedRuns+1) // the last leader may have counted it
 	failure.ID, failure.Builder, failure.FailedRuns = t.id, a.builder.Name, t.failed-1
+	t.noteFailedRun(failure)
 	if (bd.takeover.wantsPending || !bd.gave(a.name)) && !t.tentative {
 		bd.takeover.noteFailure(t, failure, bd.now)
 	}

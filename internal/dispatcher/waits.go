@@ -71,6 +71,7 @@ func (t *task) beginRun(b *builder, now time.Duration) *step.Run {
 	run := &step.Run{Builder: b.Name, Attempts: 1, Earlier: t.tried}
 	if t.run != nil {
 		run.Attempts, t.retried = run.Attempts+t.run.Attempts, t.run.Attempts > 0
+		run.Failed = t.run.Failed
 	}
 	t.run = run
 	return run
@@ -82,6 +83,13 @@ func (t *task) endRun(b *builder, timing *wire.Timing) {
 	run.Builder = b.Name
 	run.Stage, run.Run = time.Duration(timing.GetStage())*time.Microsecond, time.Duration(timing.GetRun())*time.Microsecond
 	run.Seal, run.Store = time.Duration(timing.GetSeal())*time.Microsecond, time.Duration(timing.GetStore())*time.Microsecond
+	t.run = &run
+}
+
+// noteFailedRun makes a new Run too.
+func (t *task) noteFailedRun(failure *step.Failure) {
+	run := *t.run
+	run.Failed = append(slices.Clip(run.Failed), failure.AsAttempt())
 	t.run = &run
 }
 

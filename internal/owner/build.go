@@ -62,6 +62,11 @@ func (b *Build) Ask(topic message.BuildTopic, reply func(message.BuildReply)) {
 	b.owner.Ask(message.BuildQuestion{Build: b.id, Topic: topic}, reply)
 }
 
+// AskForLog asks a builder for the end of what a step has printed, even if that has just been stopped.
+func (b *Build) AskForLog(builder string, id step.ID, reply func(message.BuildReply)) {
+	b.owner.Ask(message.BuildQuestion{Topic: message.Excerpt, Builder: builder, Step: id}, reply)
+}
+
 // Account replies once the build has ended, with what the cells had of it then.
 func (b *Build) Account(reply func(message.BuildReply)) {
 	if b.account != nil {

@@ -43,6 +43,9 @@ type logReader struct {
 func (s *scheduler) Log(request *wire.LogRequest, stream wire.Insight_LogServer) error {
 	return s.answer(stream.Context(), func(ctx context.Context, t *term) error {
 		r := &logReader{term: t, request: request, stream: stream, attempt: request.GetAttempt(), offset: request.GetOffset()}
+		if request.GetFailedAttempt() > 0 {
+			return r.sendFailedAttempt(ctx)
+		}
 		for {
 			if done, err := r.advance(ctx); done || err != nil {
 				return err
@@ -68,7 +71,7 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 		case err != nil || running && !r.request.GetFollow():
 			return true, err
 		case !relayed && found.How != query.Unfinished:
-			return true, r.sendStored(ctx, record, found.Resolved)
+			return true, r.sendStored(ctx, record, found)
 		case !running && (relayed || time.Now().After(again)):
 			return false, nil
 		case !running:
@@ -81,7 +84,7 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 			return true, err
 		}
 	}
-	return true, r.sendStored(ctx, record, found.Resolved)
+	return true, r.sendStored(ctx, record, found)
 }
 
 const (
@@ -172,11 +175,17 @@ func (r *logReader) askBuilder(ctx context.Context, builder string, lease *wire.
 	return reply.Excerpt
 }
 
-func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *query.Resolved) error {
+func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *resolved) error {
 	failure := wire.FromFailure(found.Failure)
+	if runs := found.FailedRuns(); runs > 0 && r.attempt == "" && r.request.GetFailedAttempt() == 0 {
+		note := fmt.Sprintf("this is the log of attempt %d; 'quarry logs --attempt' prints those that failed", runs+1)
+		if err := r.note(note); err != nil {
+			return err
+		}
+	}
 	switch {
 	case found.How == query.Unfinished:
-		return r.note("the build ended before this step did, so no log was kept")
+		return r.sendStopped(ctx, record, found)
 	case found.How == query.Failed && failure.GetLog() == nil:
 		return r.note("no log was stored. The step's failure is " + failure.GetName() + ": " + string(failure.GetMessage()))
 	case found.How == query.Failed:
@@ -185,7 +194,7 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 	if log, err := r.logOf(ctx, record, found.Entry); err != nil {
 		return err
 	} else if log != found.Entry.Log {
-		return r.sendStandIn(ctx, found, log)
+		return r.sendStandIn(ctx, found.Resolved, log)
 	}
 	builder, _, relayed := strings.Cut(r.attempt, " ")
 	if isChecked(record, &found.Line) || found.How == query.Cached && (relayed || r.attempt == firstRun) {

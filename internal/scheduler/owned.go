@@ -159,6 +159,14 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 			return err
 		}
 		timings, err := h.timings(ctx, name, b)
+		if record.GetResult().GetFailure() != nil { // a build that succeeds stops no step that it needs
+			h.processors.Release(1)
+			patience, cancel := context.WithTimeout(ctx, timingsPatience/2)
+			h.keepStoppedLogs(patience, b, timings.GetSpans())
+			if cancel(); h.processors.Acquire(ctx, 1) != nil {
+				return ctx.Err()
+			}
+		}
 		kept.Runs = usage.Condense(record, timings.GetSpans(), h.isRecorded)
 		kept.Chain = timeline.Chain(timings.GetSpans())
 		data, unencoded := timeline.Encode(timings)

@@ -26,6 +26,12 @@ func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (ans
 		if found != nil {
 			answer = toResolvedStep(record, found.Resolved)
 			answer.Rerun = found.rerun
+			if answer.Reports = answer.GetEntry().GetReports(); found.Failure != nil {
+				answer.Reports = answer.GetFailure().GetReports()
+			}
+			if !request.GetForImage() {
+				answer.FailedAttempts, _ = t.failedAttempts(ctx, record.GetId(), found) // the rest needs no timings
+			}
 		}
 		return err
 	})

@@ -66,6 +66,9 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *lead
 			Accepted: record.GetAccepted(), Finished: record.GetFinished(),
 			Result: &wire.BuildResult{Progress: record.GetResult().GetProgress()},
 		}
+		if failure := record.GetResult().GetFailure(); failure != nil {
+			name.Record.Result.Failure = &wire.Failure{Name: failure.GetName()}
+		}
 		whole = name.GetSole() || ended.Inherited
 		kept, err = at.keepTimings(ctx, name)
 		return err

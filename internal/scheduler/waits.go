@@ -34,6 +34,10 @@ func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answ
 			for _, failure := range failures[:min(len(failures), failuresShown)] {
 				answer.Failures = append(answer.Failures, wire.FromFailure(failure))
 			}
+			for _, f := range failures[len(answer.GetFailures()):] {
+				brief := &step.Failure{Name: f.Name, Step: step.Shorten(f.Step, step.MaxLabelBytes), ID: f.ID}
+				answer.MoreFailures = append(answer.MoreFailures, wire.FromFailure(brief))
+			}
 		}
 		if _, isPart := wholeOf(parts[0]); isPart && err == nil {
 			answer.Build = sum

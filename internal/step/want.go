@@ -1,6 +1,7 @@
 package step
 
 import (
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -51,6 +52,21 @@ type Run struct {
 	Earlier                 time.Duration // for which the attempts before it were on builders
 	// Listing, if not empty, is the directory of an action's outputs. The attempt has stored it and all that it names.
 	Listing string
+	Failed  []FailedAttempt // oldest first; the latest too, if it has failed
+}
+
+// A FailedAttempt failed by its step's own fault.
+type FailedAttempt struct {
+	Number          int // from 1
+	Builder, Reason string
+	Log             content.Ref
+}
+
+// AsAttempt returns the little of a run's failure that is kept when another attempt follows.
+func (f *Failure) AsAttempt() FailedAttempt {
+	const reasonBytes = 256
+	reason, _, _ := strings.Cut(f.Message, "\n")
+	return FailedAttempt{f.FailedRuns + 1, f.Builder, Shorten(reason, reasonBytes), f.Log}
 }
 
 // A Start says that a step is on a builder.

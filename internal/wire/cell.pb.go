@@ -930,6 +930,7 @@ type StepRun struct {
 	Attempts      uint32                 `protobuf:"varint,7,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Earlier       int64                  `protobuf:"varint,8,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	Listing       []byte                 `protobuf:"bytes,9,opt,name=listing,proto3" json:"listing,omitempty"`
+	Failed        []*FailedAttempt       `protobuf:"bytes,20,rep,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,6 +1024,13 @@ func (x *StepRun) GetEarlier() int64 {
 func (x *StepRun) GetListing() []byte {
 	if x != nil {
 		return x.Listing
+	}
+	return nil
+}
+
+func (x *StepRun) GetFailed() []*FailedAttempt {
+	if x != nil {
+		return x.Failed
 	}
 	return nil
 }
@@ -1478,7 +1486,7 @@ const file_cell_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
 	"\amissing\x18\x05 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12$\n" +
 	"\x03run\x18\x06 \x01(\v2\x12.quarry.v1.StepRunR\x03run\x12\x16\n" +
-	"\x06refuge\x18\a \x01(\fR\x06refuge\"\xdd\x01\n" +
+	"\x06refuge\x18\a \x01(\fR\x06refuge\"\x8f\x02\n" +
 	"\aStepRun\x12\x18\n" +
 	"\abuilder\x18\x01 \x01(\tR\abuilder\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x14\n" +
@@ -1488,7 +1496,8 @@ const file_cell_proto_rawDesc = "" +
 	"\x05store\x18\x06 \x01(\x03R\x05store\x12\x1a\n" +
 	"\battempts\x18\a \x01(\rR\battempts\x12\x18\n" +
 	"\aearlier\x18\b \x01(\x03R\aearlier\x12\x18\n" +
-	"\alisting\x18\t \x01(\fR\alisting\"5\n" +
+	"\alisting\x18\t \x01(\fR\alisting\x120\n" +
+	"\x06failed\x18\x14 \x03(\v2\x18.quarry.v1.FailedAttemptR\x06failed\"5\n" +
 	"\tStepStart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\"T\n" +
@@ -1559,10 +1568,11 @@ var file_cell_proto_goTypes = []any{
 	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
 	(*Failure)(nil),         // 22: quarry.v1.Failure
 	(*Ref)(nil),             // 23: quarry.v1.Ref
-	(*Wait)(nil),            // 24: quarry.v1.Wait
-	(*Timing)(nil),          // 25: quarry.v1.Timing
-	(*LogExcerpt)(nil),      // 26: quarry.v1.LogExcerpt
-	(*Piece)(nil),           // 27: quarry.v1.Piece
+	(*FailedAttempt)(nil),   // 24: quarry.v1.FailedAttempt
+	(*Wait)(nil),            // 25: quarry.v1.Wait
+	(*Timing)(nil),          // 26: quarry.v1.Timing
+	(*LogExcerpt)(nil),      // 27: quarry.v1.LogExcerpt
+	(*Piece)(nil),           // 28: quarry.v1.Piece
 }
 var file_cell_proto_depIdxs = []int32{
 	17, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
@@ -1590,19 +1600,20 @@ var file_cell_proto_depIdxs = []int32{
 	22, // 22: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
 	23, // 23: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
 	11, // 24: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
-	16, // 25: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
-	24, // 26: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
-	25, // 27: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
-	20, // 28: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
-	26, // 29: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
-	11, // 30: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
-	27, // 31: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
-	27, // 32: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
-	32, // [32:33] is the sub-list for method output_type
-	31, // [31:32] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 25: quarry.v1.StepRun.failed:type_name -> quarry.v1.FailedAttempt
+	16, // 26: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
+	25, // 27: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
+	26, // 28: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
+	20, // 29: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
+	27, // 30: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
+	11, // 31: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
+	28, // 32: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
+	28, // 33: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
+	33, // [33:34] is the sub-list for method output_type
+	32, // [32:33] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cell_proto_init() }

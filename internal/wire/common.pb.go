@@ -440,6 +440,75 @@ func (x *Failure) GetFetch() []byte {
 	return nil
 }
 
+// An attempt at a step that failed by its own fault.
+type FailedAttempt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // from 1
+	Builder       string                 `protobuf:"bytes,2,opt,name=builder,proto3" json:"builder,omitempty"`
+	Reason        []byte                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"` // the first line of its failure's message
+	Log           *Ref                   `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedAttempt) Reset() {
+	*x = FailedAttempt{}
+	mi := &file_common_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedAttempt) ProtoMessage() {}
+
+func (x *FailedAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedAttempt.ProtoReflect.Descriptor instead.
+func (*FailedAttempt) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FailedAttempt) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *FailedAttempt) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
+}
+
+func (x *FailedAttempt) GetReason() []byte {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *FailedAttempt) GetLog() *Ref {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 type TraceEntry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -460,7 +529,7 @@ type TraceEntry struct {
 
 func (x *TraceEntry) Reset() {
 	*x = TraceEntry{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +541,7 @@ func (x *TraceEntry) String() string {
 func (*TraceEntry) ProtoMessage() {}
 
 func (x *TraceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +554,7 @@ func (x *TraceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceEntry.ProtoReflect.Descriptor instead.
 func (*TraceEntry) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraceEntry) GetId() []byte {
@@ -587,7 +656,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +668,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +681,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Conflict) GetId() []byte {
@@ -679,7 +748,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +760,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +773,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Origin) GetStep() []byte {
@@ -755,7 +824,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +836,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +849,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Difference) GetId() []byte {
@@ -822,7 +891,7 @@ type BuildSource struct {
 
 func (x *BuildSource) Reset() {
 	*x = BuildSource{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +903,7 @@ func (x *BuildSource) String() string {
 func (*BuildSource) ProtoMessage() {}
 
 func (x *BuildSource) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +916,7 @@ func (x *BuildSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSource.ProtoReflect.Descriptor instead.
 func (*BuildSource) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildSource) GetFile() []byte {
@@ -881,7 +950,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +962,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +975,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildRequest) GetUser() []byte {
@@ -981,7 +1050,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1062,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1075,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildResult) GetOutputs() []*NamedNode {
@@ -1065,7 +1134,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1146,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1159,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{11}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetTotal() int64 {
@@ -1138,7 +1207,7 @@ type PlatformImage struct {
 
 func (x *PlatformImage) Reset() {
 	*x = PlatformImage{}
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1219,7 @@ func (x *PlatformImage) String() string {
 func (*PlatformImage) ProtoMessage() {}
 
 func (x *PlatformImage) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1232,7 @@ func (x *PlatformImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformImage.ProtoReflect.Descriptor instead.
 func (*PlatformImage) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{12}
+	return file_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlatformImage) GetPlatform() string {
@@ -1216,7 +1285,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1297,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1310,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{13}
+	return file_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Build) GetId() string {
@@ -1468,7 +1537,12 @@ const file_common_proto_rawDesc = "" +
 	"failedRuns\x12)\n" +
 	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12\x1b\n" +
 	"\x05fetch\x18\x99\x01 \x01(\fB\x04\x80\xb5\x18\n" +
-	"R\x05fetch\"\x98\x03\n" +
+	"R\x05fetch\"{\n" +
+	"\rFailedAttempt\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x18\n" +
+	"\abuilder\x18\x02 \x01(\tR\abuilder\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\fR\x06reason\x12 \n" +
+	"\x03log\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\x03log\"\x98\x03\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1583,55 +1657,57 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_common_proto_goTypes = []any{
 	(Priority)(0),         // 0: quarry.v1.Priority
 	(*Ref)(nil),           // 1: quarry.v1.Ref
 	(*NamedNode)(nil),     // 2: quarry.v1.NamedNode
 	(*Receipt)(nil),       // 3: quarry.v1.Receipt
 	(*Failure)(nil),       // 4: quarry.v1.Failure
-	(*TraceEntry)(nil),    // 5: quarry.v1.TraceEntry
-	(*Conflict)(nil),      // 6: quarry.v1.Conflict
-	(*Origin)(nil),        // 7: quarry.v1.Origin
-	(*Difference)(nil),    // 8: quarry.v1.Difference
-	(*BuildSource)(nil),   // 9: quarry.v1.BuildSource
-	(*BuildRequest)(nil),  // 10: quarry.v1.BuildRequest
-	(*BuildResult)(nil),   // 11: quarry.v1.BuildResult
-	(*Progress)(nil),      // 12: quarry.v1.Progress
-	(*PlatformImage)(nil), // 13: quarry.v1.PlatformImage
-	(*Build)(nil),         // 14: quarry.v1.Build
+	(*FailedAttempt)(nil), // 5: quarry.v1.FailedAttempt
+	(*TraceEntry)(nil),    // 6: quarry.v1.TraceEntry
+	(*Conflict)(nil),      // 7: quarry.v1.Conflict
+	(*Origin)(nil),        // 8: quarry.v1.Origin
+	(*Difference)(nil),    // 9: quarry.v1.Difference
+	(*BuildSource)(nil),   // 10: quarry.v1.BuildSource
+	(*BuildRequest)(nil),  // 11: quarry.v1.BuildRequest
+	(*BuildResult)(nil),   // 12: quarry.v1.BuildResult
+	(*Progress)(nil),      // 13: quarry.v1.Progress
+	(*PlatformImage)(nil), // 14: quarry.v1.PlatformImage
+	(*Build)(nil),         // 15: quarry.v1.Build
 }
 var file_common_proto_depIdxs = []int32{
 	1,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
 	1,  // 1: quarry.v1.Failure.reports:type_name -> quarry.v1.Ref
-	2,  // 2: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
-	1,  // 3: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
-	1,  // 4: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
-	1,  // 5: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
-	2,  // 6: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
-	2,  // 7: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
-	7,  // 8: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
-	1,  // 9: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
-	0,  // 10: quarry.v1.BuildRequest.priority:type_name -> quarry.v1.Priority
-	2,  // 11: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
-	4,  // 12: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	12, // 13: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
-	1,  // 14: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
-	4,  // 15: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	13, // 16: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
-	10, // 17: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	13, // 18: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	11, // 19: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	1,  // 20: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	1,  // 21: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
-	8,  // 22: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	4,  // 23: quarry.v1.Build.told_failures:type_name -> quarry.v1.Failure
-	9,  // 24: quarry.v1.Build.source:type_name -> quarry.v1.BuildSource
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	1,  // 2: quarry.v1.FailedAttempt.log:type_name -> quarry.v1.Ref
+	2,  // 3: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
+	1,  // 4: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
+	1,  // 5: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
+	1,  // 6: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
+	2,  // 7: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
+	2,  // 8: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
+	8,  // 9: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
+	1,  // 10: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
+	0,  // 11: quarry.v1.BuildRequest.priority:type_name -> quarry.v1.Priority
+	2,  // 12: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
+	4,  // 13: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
+	13, // 14: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	1,  // 15: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
+	4,  // 16: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
+	14, // 17: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
+	11, // 18: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	14, // 19: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	12, // 20: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	1,  // 21: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	1,  // 22: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	9,  // 23: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	4,  // 24: quarry.v1.Build.told_failures:type_name -> quarry.v1.Failure
+	10, // 25: quarry.v1.Build.source:type_name -> quarry.v1.BuildSource
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1641,14 +1717,14 @@ func file_common_proto_init() {
 	}
 	file_since_proto_init()
 	file_common_proto_msgTypes[2].OneofWrappers = []any{}
-	file_common_proto_msgTypes[9].OneofWrappers = []any{}
+	file_common_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

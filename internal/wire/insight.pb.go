@@ -493,8 +493,9 @@ type BuildWaits struct {
 	Waits         []*Wait    `protobuf:"bytes,2,rep,name=waits,proto3" json:"waits,omitempty"`
 	OnBuilders    int64      `protobuf:"varint,3,opt,name=on_builders,json=onBuilders,proto3" json:"on_builders,omitempty"`
 	InLine        int64      `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
-	Failures      []*Failure `protobuf:"bytes,5,rep,name=failures,proto3" json:"failures,omitempty"` // the first few so far, of a build that keeps going
-	Failed        int64      `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`    // counts them all
+	Failures      []*Failure `protobuf:"bytes,5,rep,name=failures,proto3" json:"failures,omitempty"`                             // the first few so far, of a build that keeps going
+	Failed        int64      `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`                                // counts them all
+	MoreFailures  []*Failure `protobuf:"bytes,7,rep,name=more_failures,json=moreFailures,proto3" json:"more_failures,omitempty"` // the others, with only their names, steps and ids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +570,13 @@ func (x *BuildWaits) GetFailed() int64 {
 		return x.Failed
 	}
 	return 0
+}
+
+func (x *BuildWaits) GetMoreFailures() []*Failure {
+	if x != nil {
+		return x.MoreFailures
+	}
+	return nil
 }
 
 type Wait struct {
@@ -805,14 +813,16 @@ type Span struct {
 	Timing   *Timing                `protobuf:"bytes,8,opt,name=timing,proto3" json:"timing,omitempty"`  // by the builder's clock; absent unless it reported
 	Attempts int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	// The leader's timings were lost, so wanted and leased are its entry's start, and ended is its recording.
-	Coarse        bool   `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
-	Flaky         bool   `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`                        // it passed only at a later attempt
-	Earlier       int64  `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"`                    // how long its attempts before the last were on builders
-	Route         []byte `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"`                         // to its recipe: see step.Task
-	Failures      uint32 `protobuf:"varint,14,opt,name=failures,proto3" json:"failures,omitempty"`                  // how many of its runs failed by their own fault, the last one included
-	WantedAs      uint64 `protobuf:"fixed64,15,opt,name=wanted_as,json=wantedAs,proto3" json:"wanted_as,omitempty"` // the start of the id by which the build waited for it, if that is not its entry's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coarse         bool             `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
+	Flaky          bool             `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`                                        // it passed only at a later attempt
+	Earlier        int64            `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"`                                    // how long its attempts before the last were on builders
+	Route          []byte           `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"`                                         // to its recipe: see step.Task
+	Failures       uint32           `protobuf:"varint,14,opt,name=failures,proto3" json:"failures,omitempty"`                                  // how many of its runs failed by their own fault, the last one included
+	WantedAs       uint64           `protobuf:"fixed64,15,opt,name=wanted_as,json=wantedAs,proto3" json:"wanted_as,omitempty"`                 // the start of the id by which the build waited for it, if that is not its entry's
+	FailedAttempts []*FailedAttempt `protobuf:"bytes,16,rep,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"` // those that its last cell saw
+	StoppedLog     *Ref             `protobuf:"bytes,17,opt,name=stopped_log,json=stoppedLog,proto3" json:"stopped_log,omitempty"`             // the end of what it had printed when the build ended
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
@@ -950,6 +960,20 @@ func (x *Span) GetWantedAs() uint64 {
 	return 0
 }
 
+func (x *Span) GetFailedAttempts() []*FailedAttempt {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return nil
+}
+
+func (x *Span) GetStoppedLog() *Ref {
+	if x != nil {
+		return x.StoppedLog
+	}
+	return nil
+}
+
 // The blob that Build.timeline names, after a header that gives the version.
 type StoredSpans struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1085,11 +1109,13 @@ type ResolvedStep struct {
 	Entry   *TraceEntry            `protobuf:"bytes,9,opt,name=entry,proto3" json:"entry,omitempty"`
 	Failure *Failure               `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Of a check: the entry is an earlier run's. rerun is this build's own, if the leader knows of one.
-	Checked       bool   `protobuf:"varint,11,opt,name=checked,proto3" json:"checked,omitempty"`
-	Rerun         *Span  `protobuf:"bytes,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
-	Route         []byte `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"` // to its recipe: see step.Task
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checked        bool             `protobuf:"varint,11,opt,name=checked,proto3" json:"checked,omitempty"`
+	Rerun          *Span            `protobuf:"bytes,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Reports        *Ref             `protobuf:"bytes,14,opt,name=reports,proto3" json:"reports,omitempty"`                                     // a directory: those of its failure, or else of its entry
+	FailedAttempts []*FailedAttempt `protobuf:"bytes,15,rep,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"` // before its last, as far as the build's timings have them
+	Route          []byte           `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"`                                         // to its recipe: see step.Task
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResolvedStep) Reset() {
@@ -1202,6 +1228,20 @@ func (x *ResolvedStep) GetChecked() bool {
 func (x *ResolvedStep) GetRerun() *Span {
 	if x != nil {
 		return x.Rerun
+	}
+	return nil
+}
+
+func (x *ResolvedStep) GetReports() *Ref {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *ResolvedStep) GetFailedAttempts() []*FailedAttempt {
+	if x != nil {
+		return x.FailedAttempts
 	}
 	return nil
 }
@@ -1468,6 +1508,7 @@ type LogRequest struct {
 	// Those of the last piece, to go on after it.
 	Offset        int64  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Attempt       string `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	FailedAttempt uint32 `protobuf:"varint,5,opt,name=failed_attempt,json=failedAttempt,proto3" json:"failed_attempt,omitempty"` // if not 0: the log of this FailedAttempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,15 +1571,23 @@ func (x *LogRequest) GetAttempt() string {
 	return ""
 }
 
+func (x *LogRequest) GetFailedAttempt() uint32 {
+	if x != nil {
+		return x.FailedAttempt
+	}
+	return 0
+}
+
 type LogPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`   // of the end of data, in all that the attempt printed
-	Note          []byte                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`        // for people, about the log
-	Attempt       string                 `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`  // changes when the step starts again
-	Builder       string                 `protobuf:"bytes,5,opt,name=builder,proto3" json:"builder,omitempty"`  // only in a piece that says where an attempt runs
-	Waits         bool                   `protobuf:"varint,6,opt,name=waits,proto3" json:"waits,omitempty"`     // the step is on no builder
-	Earlier       bool                   `protobuf:"varint,7,opt,name=earlier,proto3" json:"earlier,omitempty"` // with builder: what follows is the log of the run that a check compares with
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`                                    // of the end of data, in all that the attempt printed
+	Note          []byte                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`                                         // for people, about the log
+	Attempt       string                 `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`                                   // changes when the step starts again
+	Builder       string                 `protobuf:"bytes,5,opt,name=builder,proto3" json:"builder,omitempty"`                                   // only in a piece that says where an attempt runs
+	Waits         bool                   `protobuf:"varint,6,opt,name=waits,proto3" json:"waits,omitempty"`                                      // the step is on no builder
+	FailedAttempt uint32                 `protobuf:"varint,8,opt,name=failed_attempt,json=failedAttempt,proto3" json:"failed_attempt,omitempty"` // as asked for, which a leader of release 0.9 does not heed
+	Earlier       bool                   `protobuf:"varint,7,opt,name=earlier,proto3" json:"earlier,omitempty"`                                  // with builder: what follows is the log of the run that a check compares with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1664,13 @@ func (x *LogPiece) GetWaits() bool {
 	return false
 }
 
+func (x *LogPiece) GetFailedAttempt() uint32 {
+	if x != nil {
+		return x.FailedAttempt
+	}
+	return 0
+}
+
 func (x *LogPiece) GetEarlier() bool {
 	if x != nil {
 		return x.Earlier
@@ -1669,7 +1725,7 @@ const file_insight_proto_rawDesc = "" +
 	"recipeFile\x12.\n" +
 	"\x06source\x18\t \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\xe4\x01\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\x9d\x02\n" +
 	"\n" +
 	"BuildWaits\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12%\n" +
@@ -1678,7 +1734,8 @@ const file_insight_proto_rawDesc = "" +
 	"onBuilders\x12\x17\n" +
 	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12.\n" +
 	"\bfailures\x18\x05 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x16\n" +
-	"\x06failed\x18\x06 \x01(\x03R\x06failed\"\xc0\x01\n" +
+	"\x06failed\x18\x06 \x01(\x03R\x06failed\x127\n" +
+	"\rmore_failures\x18\a \x03(\v2\x12.quarry.v1.FailureR\fmoreFailures\"\xc0\x01\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1695,7 +1752,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12#\n" +
 	"\rcritical_path\x18\x03 \x03(\x05R\fcriticalPath\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x16\n" +
-	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xfe\x02\n" +
+	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xf2\x03\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1712,7 +1769,10 @@ const file_insight_proto_rawDesc = "" +
 	"\aearlier\x18\f \x01(\x03R\aearlier\x12\x14\n" +
 	"\x05route\x18\r \x01(\fR\x05route\x12\x1a\n" +
 	"\bfailures\x18\x0e \x01(\rR\bfailures\x12\x1b\n" +
-	"\twanted_as\x18\x0f \x01(\x06R\bwantedAs\"J\n" +
+	"\twanted_as\x18\x0f \x01(\x06R\bwantedAs\x12A\n" +
+	"\x0ffailed_attempts\x18\x10 \x03(\v2\x18.quarry.v1.FailedAttemptR\x0efailedAttempts\x12/\n" +
+	"\vstopped_log\x18\x11 \x01(\v2\x0e.quarry.v1.RefR\n" +
+	"stoppedLog\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"d\n" +
@@ -1720,7 +1780,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1b\n" +
 	"\tfor_image\x18\x03 \x01(\bR\bforImage\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02id\"\x9d\x03\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\"\x8a\x04\n" +
 	"\fResolvedStep\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +
@@ -1734,7 +1794,9 @@ const file_insight_proto_rawDesc = "" +
 	"\afailure\x18\n" +
 	" \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x18\n" +
 	"\achecked\x18\v \x01(\bR\achecked\x12%\n" +
-	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\x12\x14\n" +
+	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\x12(\n" +
+	"\areports\x18\x0e \x01(\v2\x0e.quarry.v1.RefR\areports\x12A\n" +
+	"\x0ffailed_attempts\x18\x0f \x03(\v2\x18.quarry.v1.FailedAttemptR\x0efailedAttempts\x12\x14\n" +
 	"\x05route\x18\r \x01(\fR\x05route\"M\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
@@ -1755,20 +1817,22 @@ const file_insight_proto_rawDesc = "" +
 	"other_file\x18\xc8\x01 \x01(\bR\totherFile\x12\x1d\n" +
 	"\tambiguous\x18\xc9\x01 \x01(\bR\tambiguous\x12 \n" +
 	"\vother_route\x18\xca\x01 \x01(\bR\n" +
-	"otherRoute\"\x82\x01\n" +
+	"otherRoute\"\xa9\x01\n" +
 	"\n" +
 	"LogRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\tR\aattempt\"\xae\x01\n" +
+	"\aattempt\x18\x04 \x01(\tR\aattempt\x12%\n" +
+	"\x0efailed_attempt\x18\x05 \x01(\rR\rfailedAttempt\"\xd5\x01\n" +
 	"\bLogPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\fR\x04note\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\tR\aattempt\x12\x18\n" +
 	"\abuilder\x18\x05 \x01(\tR\abuilder\x12\x14\n" +
-	"\x05waits\x18\x06 \x01(\bR\x05waits\x12\x18\n" +
+	"\x05waits\x18\x06 \x01(\bR\x05waits\x12%\n" +
+	"\x0efailed_attempt\x18\b \x01(\rR\rfailedAttempt\x12\x18\n" +
 	"\aearlier\x18\a \x01(\bR\aearlier2\xb0\x04\n" +
 	"\aInsight\x129\n" +
 	"\x06Builds\x12\x18.quarry.v1.BuildsRequest\x1a\x15.quarry.v1.BuildsPage\x127\n" +
@@ -1821,11 +1885,13 @@ var file_insight_proto_goTypes = []any{
 	(*BuildSource)(nil),         // 23: quarry.v1.BuildSource
 	(*Failure)(nil),             // 24: quarry.v1.Failure
 	(*Timing)(nil),              // 25: quarry.v1.Timing
-	(*NamedNode)(nil),           // 26: quarry.v1.NamedNode
-	(*TraceEntry)(nil),          // 27: quarry.v1.TraceEntry
-	(*StepLine)(nil),            // 28: quarry.v1.StepLine
-	(*UsageRequest)(nil),        // 29: quarry.v1.UsageRequest
-	(*FarmUsage)(nil),           // 30: quarry.v1.FarmUsage
+	(*FailedAttempt)(nil),       // 26: quarry.v1.FailedAttempt
+	(*Ref)(nil),                 // 27: quarry.v1.Ref
+	(*NamedNode)(nil),           // 28: quarry.v1.NamedNode
+	(*TraceEntry)(nil),          // 29: quarry.v1.TraceEntry
+	(*StepLine)(nil),            // 30: quarry.v1.StepLine
+	(*UsageRequest)(nil),        // 31: quarry.v1.UsageRequest
+	(*FarmUsage)(nil),           // 32: quarry.v1.FarmUsage
 }
 var file_insight_proto_depIdxs = []int32{
 	4,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
@@ -1836,43 +1902,48 @@ var file_insight_proto_depIdxs = []int32{
 	4,  // 5: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
 	7,  // 6: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
 	24, // 7: quarry.v1.BuildWaits.failures:type_name -> quarry.v1.Failure
-	4,  // 8: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
-	10, // 9: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
-	25, // 10: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
-	10, // 11: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
-	4,  // 12: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
-	26, // 13: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
-	27, // 14: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
-	24, // 15: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	10, // 16: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
-	28, // 17: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
-	12, // 18: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	13, // 19: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	13, // 20: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	12, // 21: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	2,  // 22: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	5,  // 23: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	8,  // 24: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	12, // 25: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	14, // 26: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
-	16, // 27: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	18, // 28: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	0,  // 29: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
-	29, // 30: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
-	3,  // 31: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	6,  // 32: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	9,  // 33: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	13, // 34: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	15, // 35: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
-	17, // 36: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	19, // 37: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	1,  // 38: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
-	30, // 39: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 8: quarry.v1.BuildWaits.more_failures:type_name -> quarry.v1.Failure
+	4,  // 9: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
+	10, // 10: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
+	25, // 11: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
+	26, // 12: quarry.v1.Span.failed_attempts:type_name -> quarry.v1.FailedAttempt
+	27, // 13: quarry.v1.Span.stopped_log:type_name -> quarry.v1.Ref
+	10, // 14: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
+	4,  // 15: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
+	28, // 16: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
+	29, // 17: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
+	24, // 18: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
+	10, // 19: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
+	27, // 20: quarry.v1.ResolvedStep.reports:type_name -> quarry.v1.Ref
+	26, // 21: quarry.v1.ResolvedStep.failed_attempts:type_name -> quarry.v1.FailedAttempt
+	30, // 22: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	12, // 23: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	13, // 24: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	13, // 25: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	12, // 26: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	2,  // 27: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	5,  // 28: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	8,  // 29: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	12, // 30: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	14, // 31: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	16, // 32: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	18, // 33: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	0,  // 34: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
+	31, // 35: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
+	3,  // 36: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	6,  // 37: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	9,  // 38: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	13, // 39: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	15, // 40: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	17, // 41: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	19, // 42: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	1,  // 43: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
+	32, // 44: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
+	36, // [36:45] is the sub-list for method output_type
+	27, // [27:36] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }

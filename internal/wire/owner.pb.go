@@ -26,7 +26,7 @@ type OwnedBuild struct {
 	Owner  uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"` // as in EvaluatorOrders
 	Handle uint64                 `protobuf:"varint,2,opt,name=handle,proto3" json:"handle,omitempty"`
 	// For KeepTimings:
-	Record        *Build `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"` // of its result, only the progress
+	Record        *Build `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"` // of its result, only the progress and the name of the failure
 	Sole          bool   `protobuf:"varint,4,opt,name=sole,proto3" json:"sole,omitempty"`    // it has had no other owner
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -100,8 +100,18 @@ func FromRun(r *step.Run) *StepRun {
 		Builder: r.Builder, Attempts: uint32(r.Attempts), Earlier: r.Earlier.Microseconds(), Listing: []byte(r.Listing),
 		Stage: r.Stage.Microseconds(), Run: r.Run.Microseconds(), Seal: r.Seal.Microseconds(), Store: r.Store.Microseconds(),
 	}
-	if !r.Leased.IsZero() {
+	if encoded.Failed = FromFailedAttempts(r.Failed); !r.Leased.IsZero() {
 		encoded.Leased = r.Leased.UnixMicro()
+	}
+	return encoded
+}
+
+// FromFailedAttempts converts attempts.
+func FromFailedAttempts(attempts []step.FailedAttempt) (encoded []*FailedAttempt) {
+	for _, a := range attempts {
+		encoded = append(encoded, &FailedAttempt{
+			Number: uint32(a.Number), Builder: a.Builder, Reason: []byte(a.Reason), Log: FromRef(a.Log),
+		})
 	}
 	return encoded
 }
@@ -115,6 +125,11 @@ func ToRun(r *StepRun) *step.Run {
 		Builder: r.GetBuilder(), Attempts: int(r.GetAttempts()), Earlier: Micros(r.GetEarlier()),
 		Stage: Micros(r.GetStage()), Run: Micros(r.GetRun()), Seal: Micros(r.GetSeal()), Store: Micros(r.GetStore()),
 		Listing: string(r.GetListing()),
+	}
+	for _, a := range r.GetFailed() {
+		run.Failed = append(run.Failed, step.FailedAttempt{
+			Number: int(a.GetNumber()), Builder: a.GetBuilder(), Reason: string(a.GetReason()), Log: ToRef(a.GetLog()),
+		})
 	}
 	if r.GetLeased() != 0 {
 		run.Leased = time.UnixMicro(r.GetLeased())

@@ -813,6 +813,7 @@ type LogExcerpt struct {
 	Lease         *LeaseName             `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"` // of data; more than was asked for if the builder has dropped some
 	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Step          []byte                 `protobuf:"bytes,5,opt,name=step,proto3" json:"step,omitempty"` // in place of a lease: the end of what the step with this id prints, or printed before it was stopped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +872,13 @@ func (x *LogExcerpt) GetOffset() int64 {
 func (x *LogExcerpt) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *LogExcerpt) GetStep() []byte {
+	if x != nil {
+		return x.Step
 	}
 	return nil
 }
@@ -1789,13 +1797,14 @@ const file_work_proto_rawDesc = "" +
 	"\x06builds\x18\x02 \x03(\tR\x06builds\"P\n" +
 	"\bPrefetch\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
-	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x80\x01\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x94\x01\n" +
 	"\n" +
 	"LogExcerpt\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x04R\bquestion\x12*\n" +
 	"\x05lease\x18\x02 \x01(\v2\x14.quarry.v1.LeaseNameR\x05lease\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
+	"\x04step\x18\x05 \x01(\fR\x04step\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x95\x06\n" +

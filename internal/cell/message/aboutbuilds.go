@@ -42,6 +42,7 @@ const (
 	// Location asks for the Builder and Lease of a step that is running.
 	Location
 	// Excerpt has the cell ask a builder what a step has printed. Without an answer in time, the reply is empty.
+	// With a Step in place of a Lease, it asks for the end of that, even if the step has just been stopped.
 	Excerpt
 )
 

@@ -70,6 +70,19 @@ func (b *Buffer) Bytes() []byte {
 	return slices.Concat(b.head, tail)
 }
 
+// End returns a copy of the last limit bytes at most, after a line that says how many came before, if any did.
+// The limit must be less than half of what is kept.
+func (b *Buffer) End(limit int) []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	tail := Last(b.tail, limit)
+	end := slices.Concat(Last(b.head, limit-len(tail)), tail)
+	if dropped := b.total - int64(len(end)); dropped > 0 {
+		return append(Gap(dropped), end...)
+	}
+	return end
+}
+
 // From returns a copy of up to limit bytes from offset on. They begin at start, which is later if some were dropped.
 func (b *Buffer) From(offset int64, limit int) (data []byte, start int64) {
 	b.mu.Lock()

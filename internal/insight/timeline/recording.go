@@ -198,6 +198,7 @@ func isFinal(answer *step.Answer) bool { return answer.Entry != nil || answer.Fa
 
 func (r *Recording) place(span *wire.Span, run *step.Run) {
 	span.Builder, span.Attempts, span.Earlier = run.Builder, int32(run.Attempts), run.Earlier.Microseconds()
+	span.FailedAttempts = wire.FromFailedAttempts(run.Failed)
 	if span.Leased, span.Coarse = span.GetWanted(), run.Leased.IsZero(); !span.GetCoarse() {
 		span.Leased = r.Offset(run.Leased)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 )
 
 // A Verdict is that of a step, which overrules its report.
@@ -68,6 +69,33 @@ func (c *Case) Verdict() Verdict {
 	return Passed
 }
 
+// Attribute returns one such as classname or time, or "".
+func (c *Case) Attribute(name string) string { return attribute(c.Attributes, name) }
+
+func attribute(all []xml.Attr, name string) string {
+	if at := slices.IndexFunc(all, func(a xml.Attr) bool { return a.Name.Local == name }); at >= 0 {
+		return all[at].Value
+	}
+	return ""
+}
+
+// Text returns what the report says of the case: why it failed or was skipped, and what it printed.
+func (c *Case) Text() string {
+	var parts []string
+	for _, child := range c.Children {
+		var text string
+		_ = xml.Unmarshal([]byte("<a>"+child.Inside+"</a>"), &text) // it has been read as XML before
+		message := attribute(child.Attributes, "message")
+		if text = strings.TrimSpace(text); !strings.Contains(text, message) {
+			parts = append(parts, message)
+		}
+		if text != "" {
+			parts = append(parts, text)
+		}
+	}
+	return strings.Join(parts, "\n")
+}
+
 // A Suite has the cases of one Run.
 type Suite struct {
 	Name     string `xml:"name,attr"`
@@ -92,7 +120,7 @@ func Join(runs []Run, names []string) *File {
 		isTest[name] = true
 	}
 	for _, run := range runs {
-		cases := slices.DeleteFunc(read(run.Report), func(c Case) bool { return c.Name != run.Test && isTest[c.Name] })
+		cases := slices.DeleteFunc(Read(run.Report), func(c Case) bool { return c.Name != run.Test && isTest[c.Name] })
 		if suite := run.suite(cases); suite.Tests > 0 {
 			file.Suites = append(file.Suites, suite)
 		}
@@ -131,8 +159,8 @@ func (r Run) suite(cases []Case) Suite {
 	return suite
 }
 
-// read returns the cases up to any damage.
-func read(report []byte) (cases []Case) {
+// Read returns the cases of a report, up to any damage.
+func Read(report []byte) (cases []Case) {
 	for decoder := xml.NewDecoder(bytes.NewReader(report)); ; {
 		token, err := decoder.Token()
 		if err != nil {

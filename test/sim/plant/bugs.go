@@ -218,7 +218,8 @@ var bugs = []bug{
 	},
 	{
 		"a skipped fsync (a stamp)", "internal/cache/disk/commit.go",
-		"if len(fresh) == 0 && len(stamps) == 0 {", "if len(fresh) == 0 {\ns.raise(stamps...)",
+		"if len(fresh) == 0 && len(stamps) == 0 && len(g.large) == 0 {",
+		"if len(fresh) == 0 && len(g.large) == 0 {\ns.raise(stamps...)",
 		collectingStorms,
 	},
 	{
