@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"os/exec"
 	"slices"
@@ -239,4 +240,19 @@ func TestEarlierAndEditedRecipesServeDailyWork(t *testing.T) {
 			w.Shell("test -x out/install/usr/local/bin/tool; test -f out/build-directory/build.ninja")
 		})
 	}
+}
+
+func TestTheManualsJobForCIRunsAndCanBeRetried(t *testing.T) {
+	testkit.Need(t, "/usr/bin/cc", "/usr/bin/ninja", "/usr/bin/cmake", "git")
+	w := onShared(t)
+	w.Shell("cp -r " + harness.SourcePath(t, "examples/cmake/project") + " p; mkdir results")
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	w.Shell("cd p; git init -q; git add .; git -c user.name=a -c user.email=a@b commit -qm " + rand.Text())
+	job := "cd p; COMMIT=$(git rev-parse HEAD); BRANCH=$COMMIT RESULTS=../results\n" + blocksOf(t, "docs/ci.md")[0]
+	runBlock(t, w, job, 0)
+	first := w.Read("results/build.json")
+	runBlock(t, w, job, 0)
+	equal(t, "the retried job's build", w.Read("results/build.json"), first)
+	w.Shell(`test -x results/install/usr/local/bin/primes; grep -q testcase results/junit.xml
+		test -z "$(git -C p status --porcelain)"`)
 }
