@@ -562,3 +562,7 @@ type policy struct{ *Build }
 
 func (p policy) Hot(id step.ID) *step.Entry                 { return p.world.Hot(id) }
 func (p policy) Accepts(id step.ID, entry *step.Entry) bool { return p.trusts(id, entry) }
+
+func (p policy) AcceptsAll() bool {
+	return len(p.request.Told) == 0 && !p.request.Check && !p.keeper.HasLost()
+}

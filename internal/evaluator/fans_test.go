@@ -169,6 +169,12 @@ func TestAnHeirTakesNoQuarantinedEntryForAMember(t *testing.T) {
 
 // A fan holds hits that were good for earlier builds. Each build still judges them by its own rules.
 func TestABuildJudgesTheHitsOfAFan(t *testing.T) {
+	for _, earlier := range []int{1, 3} { // the later ones leave what they have judged the hits by
+		t.Run(fmt.Sprint(earlier), func(t *testing.T) { judgeHitsAfter(t, earlier) })
+	}
+}
+
+func judgeHitsAfter(t *testing.T, earlier int) {
 	const compiles = 200
 	commit := layered(compiles, "", 0, 0)
 	warm := func(t *testing.T) (f *farm, compile *step.Entry) {
@@ -177,9 +183,49 @@ func TestABuildJudgesTheHitsOfAFan(t *testing.T) {
 		f.submit(commit, inPeriod(1)).rest()
 		id := f.running[7].ID
 		f.finish()
-		f.build(commit, inPeriod(1))
+		for range earlier {
+			f.build(commit, inPeriod(1))
+		}
 		return f, f.trace[id]
 	}
+	t.Run("accepted before they ran", func(t *testing.T) {
+		f, _ := warm(t)
+		got := f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AcceptedIndex = 0 })
+		if got.Progress.Cached > 0 || len(got.Ran) != got.Progress.Total || got.Progress.Total < compiles {
+			t.Errorf("it counted %+v, and listed %d runs", got.Progress, len(got.Ran))
+		}
+	})
+	t.Run("told of a failure", func(t *testing.T) {
+		f, compile := warm(t)
+		f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AcceptedIndex, r.Told = 0, map[step.ID]bool{compile.ID: true} })
+		if f.runs[compile.ID] != 2 {
+			t.Error("it took an entry for a step whose failure its client has heard of")
+		}
+	})
+	t.Run("lost", func(t *testing.T) {
+		f, compile := warm(t)
+		f.store.Delete(compile.Outputs[0].Digest)
+		if got := f.build(commit, inPeriod(1)); got.Failure != nil || f.runs[compile.ID] != 2 {
+			t.Errorf("it took an entry whose output it has found lost (%v)", got.Failure)
+		}
+	})
+	t.Run("doubted", func(t *testing.T) {
+		f, compile := warm(t)
+		delete(f.trace, compile.ID)
+		if f.memo.DoubtCache(); f.build(commit, inPeriod(1)).Failure != nil || f.runs[compile.ID] != 2 {
+			t.Error("it took an entry that has left the trace")
+		}
+	})
+	t.Run("stamped only briefly", func(t *testing.T) {
+		f, compile := warm(t)
+		f.build(seal(map[string]*model.Step{"other": {Program: hasher}}, from("other")), inPeriod(8))
+		for range earlier {
+			f.build(commit, inPeriod(1))
+		}
+		if f.retained = nil; f.build(commit, inPeriod(8)).Failure != nil || !slices.Contains(f.retained, compile.Outputs[0].Ref) {
+			t.Error("it took a hit that only builds of an earlier period have retained")
+		}
+	})
 	t.Run("quarantine", func(t *testing.T) {
 		f, compile := warm(t)
 		f.index++

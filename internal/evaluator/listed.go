@@ -101,3 +101,4 @@ type hitsOnly struct {
 }
 
 func (p hitsOnly) Accepts(id step.ID, _ *step.Entry) bool { return !p.failed[id] }
+func (p hitsOnly) AcceptsAll() bool                       { return len(p.failed) == 0 }

@@ -2,10 +2,13 @@ package graph
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
@@ -56,7 +59,7 @@ func (r *recipes) findLeads(in *instance) {
 	}
 	names, spreads := changedSteps(pages)
 	if spreads {
-		names = append(names, r.memo.durations.longest(in, pages)...)
+		names = append(names, r.memo.longestOf(in, pages)...)
 	}
 	c, t := r.memo.consumers, &r.turn
 	if t.leads == nil {
@@ -90,6 +93,36 @@ func changedSteps(pages []*Page) (names []string, spreads bool) {
 		names = nil
 	}
 	return names, merges > 0 || changed > steps/rebuildDivisor
+}
+
+// A ranking has the longest steps of some recipe, as of when the Memo had learnt so many durations.
+type ranking struct {
+	names  []string
+	learnt int64
+}
+
+func (r *ranking) weigh() (bytes int64) {
+	const nameBytes = 32
+	for _, name := range r.names {
+		bytes += nameBytes + int64(len(name))
+	}
+	return bytes + nameBytes
+}
+
+// longestOf takes those of a like recipe, unless many steps have run since. Any edit of a header asks for them, and
+// finding them would hold up its first wants for half of their time.
+func (m *Memo) longestOf(in *instance, pages []*Page) []string {
+	like := fmt.Append(nil, in.routeHash, len(in.pages)/leastLeadPages, in.root.Pages[0].FirstName, in.root.Pages[len(in.root.Pages)-1].FirstName)
+	key, learnt := content.Sum(like), m.learnt.Load()
+	if r, _ := m.rankings.Get(key); r != nil && learnt-r.learnt < int64(in.root.Steps) && len(r.names) == longestLeads {
+		return r.names
+	}
+	names := m.durations.longest(in, pages)
+	for i, name := range names {
+		names[i] = strings.Clone(name)
+	}
+	m.rankings.Replace(key, &ranking{names, learnt})
+	return names
 }
 
 // longest returns the steps that took longest last time.

@@ -31,6 +31,7 @@ type fan struct {
 
 	stale  atomic.Bool                 // the pages may know better by now
 	shared atomic.Pointer[sharedGroup] // while builds wait for members
+	hits   atomic.Pointer[fanHits]
 }
 
 // leastFan is the fewest dependencies that are worth a fan.
@@ -102,11 +103,17 @@ type fanMaker struct {
 	in      *instance
 	places  map[[2]uint32]int // of the sources, by page and dependency
 	uses    int               // of sources
+	// A bit for the start of each member's identity, which spares nearly all a search for their twins.
+	seen [64]uint64
 }
 
 // makeFan returns nil unless the pages remember all members, with the same sources. A walk then makes them do so.
+// It makes none of a page that no other build has had, since most of those serve one commit.
 func (r *recipes) makeFan(in *instance, p *pageState, uses []int32) *fan {
-	m := fanMaker{fan: &fan{}, recipes: r, in: in}
+	if !p.isShared() {
+		return nil
+	}
+	m := fanMaker{fan: &fan{members: make([]member, 0, len(uses))}, recipes: r, in: in}
 	for place, dependency := range uses {
 		if p.Selecting(dependency) != nil {
 			continue
@@ -144,10 +151,14 @@ func (m *fanMaker) locate(likely position, name string) (at position, found bool
 // consider adds a step, if it is fit to be a member. It returns false if its page does not say enough.
 func (m *fanMaker) consider(candidate member) bool {
 	at := candidate.at
-	page := m.in.pages[at.page].Page
+	page := &m.in.pages[at.page]
 	if !slices.ContainsFunc(m.pages, func(p fanPage) bool { return p.number == at.page }) {
+		if !page.isShared() {
+			return false
+		}
 		m.pages = append(m.pages, fanPage{at.page, uint32(page.Len()), page.ref.Digest})
 	}
+	page.noteBegun()
 	command, visit := page.Command(int(at.index)), page.visits[at.index].Load()
 	switch {
 	case command == "" || step.IsSealerName(candidate.name) || visit == nil && command.HasWorkspace():
@@ -163,10 +174,12 @@ func (m *fanMaker) consider(candidate member) bool {
 		m.platform, m.image = platform, r.image
 	}
 	isTwin := func(other member) bool { return other.resolution.id == r.id }
-	if platform != m.platform || slices.ContainsFunc(m.members, isTwin) {
+	word, bit := &m.seen[r.id[0]%64], uint64(1)<<(r.id[1]%64)
+	if platform != m.platform || *word&bit != 0 && slices.ContainsFunc(m.members, isTwin) {
 		return true
 	}
-	if r.image != m.image || !m.addSources(at, page, visit) {
+	*word |= bit
+	if r.image != m.image || !m.addSources(at, page.Page, visit) {
 		return false
 	}
 	candidate.resolution = r
@@ -210,7 +223,7 @@ func (m *fanMaker) addSources(at position, page *Page, visit *lastVisit) bool {
 
 // seal gives the fan texts of its own, and its weight.
 func (f *fan) seal() *fan {
-	const fanBytes, pageBytes, memberBytes, sourceBytes, selectionBytes = 300, 40, 48, 160, 64
+	const fanBytes, pageBytes, memberBytes, sourceBytes, selectionBytes = 400, 40, 48, 160, 64
 	size, selections := 0, 0
 	f.eachText(func(text *string) { size += len(*text) })
 	for i := range f.sources {
@@ -227,7 +240,7 @@ func (f *fan) seal() *fan {
 		all.WriteString(*text)
 		*text = all.String()[all.Len()-len(*text):]
 	})
-	f.weight = int64(fanBytes + size + pageBytes*len(f.pages) + (memberBytes+resolutionBytes)*len(f.members) +
+	f.weight = int64(fanBytes + size + pageBytes*len(f.pages) + (memberBytes+fanHitBytes+resolutionBytes)*len(f.members) +
 		sourceBytes*len(f.sources) + selectionBytes*selections)
 	return f
 }

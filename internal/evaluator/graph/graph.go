@@ -49,6 +49,8 @@ type Policy interface {
 	Hot(id step.ID) *step.Entry
 	// Accepts says whether the entry stands for the step of that identity, without a run.
 	Accepts(id step.ID, entry *step.Entry) bool
+	// AcceptsAll says whether Accepts is now true of any entry.
+	AcceptsAll() bool
 }
 
 // Progress counts the steps that have a command.

@@ -48,6 +48,7 @@ type pageState struct {
 	start   int32           // the number of steps before the page
 	pending int32           // its nodes, for whose sake targets outlasts a rest
 	begun   int32           // its steps, but for those that fans have taken
+	counted bool            // among the page's holders
 }
 
 type position struct{ page, index uint32 }
@@ -141,6 +142,10 @@ func (r *recipes) hold(in *instance, page uint32) *pageState {
 		}
 	}
 	p.Page, r.held = found, append(r.held, p)
+	if !p.counted && !p.isShared() {
+		p.holders.Add(1)
+	}
+	p.counted = true
 	dependencies, uses := p.Dependencies()
 	if p.targets == nil {
 		p.targets = make([]int32, dependencies)

@@ -23,7 +23,9 @@ type Memo struct {
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
 	fans        *memo.Table[*fan]        // by fanKey
+	rankings    *memo.Table[*ranking]
 	durations   durations
+	learnt      atomic.Int64 // how many of those have been recorded
 	consumers   consumers
 	marks       marks
 	epoch       atomic.Uint64
@@ -46,6 +48,7 @@ func NewMemo(limit int64) *Memo {
 		merges:      memo.New(limit/8, func(m *Merge) int64 { return slotBytes + resolutionBytes + m.footprint }),
 		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),
 		fans:        memo.New(limit/4, func(f *fan) int64 { return slotBytes + f.weight }),
+		rankings:    memo.New(limit/256, (*ranking).weigh),
 		durations:   make(durations, 1+limit/bytesPerName),
 		consumers:   make(consumers, 1+limit/bytesPerName),
 	}

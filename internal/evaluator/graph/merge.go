@@ -111,14 +111,25 @@ func (mg *merger) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 		}
 		mg.noteTaken(inputs)
 		// A page may keep a merge alive only if that is about the page's own weight.
-		if m.footprint <= pinnedBytesPerInput*int64(len(mg.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
+		switch epoch := mg.memo.Epoch(); {
+		case slices.ContainsFunc(inputs, isDeferred):
+		case m.footprint <= pinnedBytesPerInput*int64(len(mg.turn.mounts)):
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
+		case m.storedInEpoch.Load() == epoch:
+			page.noteVisit(n.at.index, &resolution{merge: m.storedIn(epoch)}, inputs)
 		}
 	}
 	if mg.spendMerge(n, m, mg.mount(page, int(n.at.index), inputs)) {
 		mg.needStored(m)
 		mg.nodes.complete(n, m.result)
 	}
+}
+
+// storedIn returns m without its directories, which then serves only in that epoch.
+func (m *Merge) storedIn(epoch uint64) *Merge {
+	light := &Merge{key: m.key, result: m.result, bytes: m.bytes}
+	light.storedInEpoch.Store(epoch)
+	return light
 }
 
 func (m *Merge) heldBytes() int64 {
@@ -229,9 +240,7 @@ func (mg *merger) StoreMerges(store func([]*content.Blob) error) error {
 	}
 	for _, m := range mg.Store {
 		if m.storedInEpoch.Store(epoch); m.bytes > keptBytes {
-			light := &Merge{key: m.key, result: m.result, bytes: m.bytes}
-			light.storedInEpoch.Store(epoch)
-			mg.memo.stored.Replace(m.key, light)
+			mg.memo.stored.Replace(m.key, m.storedIn(epoch))
 		}
 	}
 	mg.forgetMerges()

@@ -26,9 +26,10 @@ type Page struct {
 	inherited    []bool                         // by step: its sibling has the same; nil without a sibling
 	referrers    atomic.Pointer[[]string]       // by dependency: see referrer
 	ref          content.Ref
-	opensSeveral bool        // generators
-	offered      atomic.Bool // to later pages, as their sibling
-	charged      atomic.Bool // a build has counted it as its own
+	opensSeveral bool         // generators
+	offered      atomic.Bool  // to later pages, as their sibling
+	charged      atomic.Bool  // a build has counted it as its own
+	holders      atomic.Int32 // the graphs that have held it, counted up to two
 }
 
 // ReadPage decodes a page, or the first page of a recipe. It is safe for concurrent use.
@@ -90,6 +91,8 @@ func newPage(ref content.Ref, table *recipe.Table, root *recipe.Root) *Page {
 	return p
 }
 
+func (p *Page) isShared() bool { return p.holders.Load() > 1 }
+
 // hasSiblings is false for a recipe of one page, since unrelated ones tend to begin with the same name.
 func (p *Page) hasSiblings() bool { return p.Root == nil || len(p.Root.Pages) > 0 && p.Len() > 0 }
 
@@ -148,6 +151,12 @@ func (p *Page) weigh() int64 {
 
 // prefetchAfter is how many of a page's steps a walk must begin before it seems that no fan will take the others.
 const prefetchAfter = 8
+
+func (p *pageState) noteBegun() {
+	if p.begun++; p.begun == prefetchAfter {
+		p.prefetch()
+	}
+}
 
 // prefetch reads a word of each cache line that the page's hits will. A visit meets
 // those misses one after another, and here the processor has many under way at once.

@@ -128,9 +128,7 @@ func (k *walker) newStep(parent *node, at position, selections []recipe.Selectio
 	n.in, n.parent, n.at = parent.in, parent, at
 	n.generator, n.forMerge = opensRecipe(selections), takesWhole(parent, selections)
 	p, index := &n.in.pages[n.at.page], int(n.at.index)
-	if p.begun++; p.begun == prefetchAfter {
-		p.prefetch()
-	}
+	p.noteBegun()
 	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
 		if n.kind = commandNode; n.cell.result == nil && !step.IsSealerName(n.name) {
 			k.progress.Total++

@@ -122,6 +122,7 @@ func (rs *resolver) remember(n *node, r *resolution, entry *step.Entry) *Result 
 	if isNew {
 		rs.charged += result.bulk
 		rs.memo.durations.record(n, entry)
+		rs.memo.learnt.Add(1)
 		rs.memo.consumers.record(n)
 	}
 	return result
@@ -153,9 +154,13 @@ func (rs *resolver) count(name string, result *Result, isSealer bool) {
 	switch {
 	case isSealer:
 	case result.Entry.Index > rs.config.AcceptedIndex || rs.config.Check && !result.Entry.Unreproducible:
-		rs.progress.Ran++
-		rs.Ran = append(rs.Ran, step.Ran{Name: name, Entry: &result.Entry})
+		rs.countRun(name, result)
 	default:
 		rs.progress.Cached++
 	}
+}
+
+func (rs *resolver) countRun(name string, result *Result) {
+	rs.progress.Ran++
+	rs.Ran = append(rs.Ran, step.Ran{Name: name, Entry: &result.Entry})
 }

@@ -9,8 +9,9 @@ import (
 const membersPerWork = 2
 
 // takeFan comes before a step's first visit follows some uses, from that place among its own on. It finishes the
-// members that are hits, and returns the places of those for which the step now waits. The visit follows all others.
-func (k *walker) takeFan(n *node, p *pageState, uses []int32, from int) (waiting step.Mask) {
+// members that are hits, and returns the places of those for which the step now waits. It may put what a hit gives in
+// its place in given. The visit follows all others.
+func (k *walker) takeFan(n *node, p *pageState, uses []int32, from int, given *[step.GroupSize]*content.Node) (waiting step.Mask) {
 	if !k.runsSteps() || k.config.Check {
 		return 0
 	}
@@ -23,6 +24,10 @@ func (k *walker) takeFan(n *node, p *pageState, uses []int32, from int) (waiting
 		k.memo.fans.Replace(key, f)
 	}
 	k.turn.budget -= len(f.members) / membersPerWork
+	if hits := f.hits.Load(); hits.serve(k.resolver) {
+		k.takeHits(f, hits, n.in, p, given)
+		return 0
+	}
 	return k.takeMembers(f, n, p)
 }
 
@@ -65,7 +70,7 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 	in, rs := n.in, k.resolver
 	var tasks [step.GroupSize]*step.Task
 	f.prefetch()
-	shared := f.shared.Load()
+	shared, hits := f.shared.Load(), 0
 	if shared != nil && shared.route != in.route {
 		shared = nil
 	}
@@ -84,7 +89,7 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 			}
 			rs.needRetained(result)
 			rs.count(m.name, result, false)
-			c.result, k.working.used = result, true
+			c.result, k.working.used, hits = result, true, hits+1
 			k.nodes.resultBytes += resolutionBytes + result.bulk
 		} else if tasks[m.place] = k.wantedTask(f, m, shared, in); tasks[m.place] != nil {
 			c.result, waiting = cellWanted, waiting|1<<m.place
@@ -97,6 +102,8 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 	}
 	if waiting != 0 {
 		rs.waits.awaitGroup(f, shared, n, waiting, &tasks)
+	} else if hits == len(f.members) && rs.judgesAlike() {
+		k.noteHits(f, in, p)
 	}
 	return waiting
 }

@@ -96,19 +96,27 @@ func (k *walker) visitStep(n *node) {
 		}
 	}
 	n.next, t.values = 0, slices.Grow(t.values, len(uses))
-	var waiting step.Mask // of the dependencies from this one on, those that a fan has left n waiting for
+	var waiting step.Mask                    // of the dependencies from this one on, those that a fan has left n waiting for
+	var given [step.GroupSize]*content.Node // by the last fan, and not yet taken
 	for i, dependency := range uses[from:] {
 		if waiting >>= 1; first && i > 0 && waiting == 0 && !k.hasBudget() {
 			k.nodes.pause(n, from+i)
 			t.values = t.values[:base]
 			return
 		}
-		if at := from + i; at%step.GroupSize == 0 && len(uses)-at >= leastFan {
+		at := from + i
+		if at%step.GroupSize == 0 && len(uses)-at >= leastFan {
 			next := uses[at:min(at+step.GroupSize, len(uses))]
 			if first {
-				waiting = k.takeFan(n, p, next, at)
+				waiting = k.takeFan(n, p, next, at, &given)
 			}
-			n.in.prefetchOutputs(p, next)
+			if given[len(next)/2] == nil { // or else all most likely are
+				n.in.prefetchOutputs(p, next)
+			}
+		}
+		if value := &given[at%step.GroupSize]; *value != nil {
+			t.values, *value = append(t.values, *value), nil
+			continue
 		}
 		if waiting.Has(0) {
 			n.unresolved, t.values = n.unresolved+1, append(t.values, underWay)

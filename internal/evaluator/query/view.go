@@ -102,6 +102,8 @@ type policy struct{ *View }
 
 func (p policy) Hot(id step.ID) *step.Entry { return p.world.Hot(id) }
 
+func (policy) AcceptsAll() bool { return false }
+
 func (p policy) Accepts(id step.ID, entry *step.Entry) bool {
 	return entry.ID == p.matches.EntryFor(id) && p.wentOn(id, entry)
 }

@@ -104,6 +104,9 @@ func (k *Keeper) provenAbsent(ctx context.Context, refs []content.Ref) ([]conten
 	}
 }
 
+// HasLost says whether any entry IsLost.
+func (l *losses) HasLost() bool { return len(l.lost) > 0 }
+
 // IsLost says whether an entry's step must be rerun for its outputs.
 func (l *losses) IsLost(entry step.ID) bool { return len(l.lost) > 0 && l.lost[entry] }
 
