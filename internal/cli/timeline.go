@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -42,18 +43,37 @@ func toPhasesJSON(phases timeline.Phases) phasesJSON {
 func newTimelineCommand() *cobra.Command {
 	var c console
 	var path string
+	var last int
 	command := &cobra.Command{
-		Use:   "timeline ID",
+		Use:   "timeline {ID | --last N}",
 		Short: "Show where a build's time went",
 		Long: `Show where a finished build's time went, along its critical path: the chain of
 steps in which each was the last thing that the next one waited for.
 
 -o writes every step that the build waited for, or has so far, to a file that
-ui.perfetto.dev opens.`,
+ui.perfetto.dev opens.
+
+--last adds up the critical paths of many builds, and names the steps that have
+held them up most.`,
 		Example: `  quarry timeline "$id"
-  quarry timeline "$id" -o trace.json`,
-		Args: buildID,
+  quarry timeline "$id" -o trace.json
+  quarry timeline --last 100`,
+		Args: func(command *cobra.Command, args []string) error {
+			if !command.Flags().Changed("last") {
+				return buildID(command, args)
+			} else if last < 1 {
+				return errors.New("--last must be 1 or more")
+			}
+			return exactly()(command, args)
+		},
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
+			if last > 0 {
+				tally, err := tallyLast(ctx, farm, last)
+				if err == nil {
+					c.printCostliest(tally)
+				}
+				return err
+			}
 			build, err := farm.Timeline(ctx, args[0])
 			if err != nil {
 				return err
@@ -72,6 +92,8 @@ ui.perfetto.dev opens.`,
 	}
 	c.addFlag(command)
 	command.Flags().StringVarP(&path, "output", "o", "", "write a timeline for Perfetto to `FILE`")
+	command.Flags().IntVar(&last, "last", 0, "name the steps that have held up the last `N` successful builds most")
+	command.MarkFlagsMutuallyExclusive("last", "output")
 	return command
 }
 

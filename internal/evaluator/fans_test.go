@@ -197,7 +197,8 @@ func judgeHitsAfter(t *testing.T, earlier int) {
 	})
 	t.Run("told of a failure", func(t *testing.T) {
 		f, compile := warm(t)
-		f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AcceptedIndex, r.Told = 0, map[step.ID]bool{compile.ID: true} })
+		told := map[step.ID]bool{compile.ID: true}
+		f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AcceptedIndex, r.Told = 0, told })
 		if f.runs[compile.ID] != 2 {
 			t.Error("it took an entry for a step whose failure its client has heard of")
 		}
@@ -222,7 +223,8 @@ func judgeHitsAfter(t *testing.T, earlier int) {
 		for range earlier {
 			f.build(commit, inPeriod(1))
 		}
-		if f.retained = nil; f.build(commit, inPeriod(8)).Failure != nil || !slices.Contains(f.retained, compile.Outputs[0].Ref) {
+		f.retained = nil
+		if f.build(commit, inPeriod(8)).Failure != nil || !slices.Contains(f.retained, compile.Outputs[0].Ref) {
 			t.Error("it took a hit that only builds of an earlier period have retained")
 		}
 	})

@@ -169,3 +169,50 @@ func awaitStoredTimings(t *testing.T, c *harness.Cluster, id string) {
 		return answer.GetStored()
 	})
 }
+
+func TestTimelineNamesTheStepsThatHeldUpTheLastBuilds(t *testing.T) {
+	_, w := onOwn(t, small()...)
+	contains(t, "with no build", w.Quarry("timeline", "--last", "3").Expect(t, 0).Stdout, "0 builds")
+	chain := func(first, text string) string {
+		return w.Build(w.WriteRecipe("build.json", recipe{
+			Steps: steps{
+				first: shell("echo "+text+" >out", nil), "link": shell("cat in >out", inputs{"in": first + "^out"}),
+			},
+			Outputs: names{"out": "link^out"},
+		})).ID
+	}
+	chain("too-early", "0")
+	ids := []string{chain("often", "1"), chain("often", "2"), chain("once", "3")}
+	w.BuildFails("step_failed", w.WriteRecipe("build.json", only(shell("false", nil))))
+
+	want := map[string]float64{}
+	for _, id := range ids {
+		answer, _ := timelineOf(t, w, id)
+		for _, leg := range answer.Path {
+			want[leg.Name] += leg.Phases["run"]
+		}
+	}
+	lines := strings.Split(strings.TrimSpace(w.Quarry("timeline", "--last", "3", "--json").Expect(t, 0).Stdout), "\n")
+	equal(t, "steps", len(lines), 3)
+	all, last := 0.0, 1.0
+	for _, line := range lines {
+		var cost struct {
+			Name   string
+			Builds int
+			Share  float64
+			Phases map[string]float64 `json:"phases_s"`
+			Worst  string             `json:"worst_build"`
+		}
+		harness.Check(t, json.Unmarshal([]byte(line), &cost))
+		equal(t, "the builds of "+cost.Name, cost.Builds, map[string]int{"link": 3, "often": 2, "once": 1}[cost.Name])
+		if math.Abs(cost.Phases["run"]-want[cost.Name]) > 1e-5 || cost.Share > last ||
+			cost.Name == "once" && cost.Worst != ids[2] {
+			t.Errorf("after a share of %v comes %s, and it ran for %v s", last, line, want[cost.Name])
+		}
+		all, last = all+cost.Share, cost.Share
+	}
+	equal(t, "the shares are parts of the whole", all > 0 && all <= 1, true)
+	contains(t, "the text", w.Quarry("timeline", "--last", "3").Expect(t, 0).Stdout, "often")
+	w.Quarry("timeline", "--last", "0").Expect(t, 2, "--last")
+	w.Quarry("timeline", "--last", "3", ids[0]).Expect(t, 2, "unexpected argument")
+}

@@ -112,7 +112,8 @@ func (r *ranking) weigh() (bytes int64) {
 // longestOf takes those of a like recipe, unless many steps have run since. Any edit of a header asks for them, and
 // finding them would hold up its first wants for half of their time.
 func (m *Memo) longestOf(in *instance, pages []*Page) []string {
-	like := fmt.Append(nil, in.routeHash, len(in.pages)/leastLeadPages, in.root.Pages[0].FirstName, in.root.Pages[len(in.root.Pages)-1].FirstName)
+	refs := in.root.Pages
+	like := fmt.Append(nil, in.routeHash, len(refs)/leastLeadPages, refs[0].FirstName, refs[len(refs)-1].FirstName)
 	key, learnt := content.Sum(like), m.learnt.Load()
 	if r, _ := m.rankings.Get(key); r != nil && learnt-r.learnt < int64(in.root.Steps) && len(r.names) == longestLeads {
 		return r.names

@@ -240,8 +240,8 @@ func (f *fan) seal() *fan {
 		all.WriteString(*text)
 		*text = all.String()[all.Len()-len(*text):]
 	})
-	f.weight = int64(fanBytes + size + pageBytes*len(f.pages) + (memberBytes+fanHitBytes+resolutionBytes)*len(f.members) +
-		sourceBytes*len(f.sources) + selectionBytes*selections)
+	f.weight = int64(fanBytes + size + pageBytes*len(f.pages) + sourceBytes*len(f.sources) +
+		(memberBytes+fanHitBytes+resolutionBytes)*len(f.members) + selectionBytes*selections)
 	return f
 }
 

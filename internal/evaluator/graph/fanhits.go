@@ -8,8 +8,8 @@ import (
 )
 
 // To judge a member's result, and to read its output, costs four misses of the processor's cache. So a build that has
-// found all members of a fan to be plain hits leaves what it judged them by. A build with the same rules then takes them
-// all without a look at any. It comes to just what takeMembers would.
+// found all members of a fan to be plain hits leaves what it judged them by. A build with the same rules then takes
+// them all without a look at any. It comes to just what takeMembers would.
 //
 // A fanHits is immutable.
 type fanHits struct {
@@ -37,7 +37,8 @@ func (h *fanHits) areRetained(config *Config) bool {
 
 // serve takes an h that may be nil.
 func (h *fanHits) serve(rs *resolver) bool {
-	return h != nil && h.epoch >= rs.epoch && h.quarantine == rs.config.Quarantine && h.areRetained(&rs.config) && rs.judgesAlike()
+	return h != nil && h.epoch >= rs.epoch && h.quarantine == rs.config.Quarantine &&
+		h.areRetained(&rs.config) && rs.judgesAlike()
 }
 
 // noteHits takes a fan whose members the graph has all just taken at once.

@@ -11,7 +11,9 @@ const membersPerWork = 2
 // takeFan comes before a step's first visit follows some uses, from that place among its own on. It finishes the
 // members that are hits, and returns the places of those for which the step now waits. It may put what a hit gives in
 // its place in given. The visit follows all others.
-func (k *walker) takeFan(n *node, p *pageState, uses []int32, from int, given *[step.GroupSize]*content.Node) (waiting step.Mask) {
+func (k *walker) takeFan(
+	n *node, p *pageState, uses []int32, from int, given *[step.GroupSize]*content.Node,
+) (waiting step.Mask) {
 	if !k.runsSteps() || k.config.Check {
 		return 0
 	}

@@ -96,7 +96,8 @@ func (k *walker) visitStep(n *node) {
 		}
 	}
 	n.next, t.values = 0, slices.Grow(t.values, len(uses))
-	var waiting step.Mask                    // of the dependencies from this one on, those that a fan has left n waiting for
+	var waiting step.Mask // of the dependencies from this one on, those that a fan has left n waiting for
+
 	var given [step.GroupSize]*content.Node // by the last fan, and not yet taken
 	for i, dependency := range uses[from:] {
 		if waiting >>= 1; first && i > 0 && waiting == 0 && !k.hasBudget() {

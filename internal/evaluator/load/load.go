@@ -182,7 +182,7 @@ func (l *Loader) fetch(ctx context.Context, refs []content.Ref, isDirectory func
 	if err := l.Occupy(ctx); err != nil {
 		return err
 	}
-	return l.world.Fetch(ctx, refs, receive)
+	return l.world.Fetch(content.Urgently(ctx), refs, receive)
 }
 
 // Occupy reports the memory that the graph holds now.

@@ -9,7 +9,7 @@ import (
 
 // Store makes blobs durable for all builds of the epoch.
 func (k *Keeper) Store(ctx context.Context, blobs []*content.Blob) error {
-	return Stamper{World: k.world, Period: k.memo.latestPeriod()}.store(ctx, blobs...)
+	return Stamper{World: k.world, Period: k.memo.latestPeriod()}.store(content.Urgently(ctx), blobs...)
 }
 
 // alwaysVerified is about as many blobs as one question to the cache covers at no

@@ -63,7 +63,8 @@ type build struct {
 func BenchmarkEvaluatingADay(b *testing.B) {
 	const builds, lag, ticksPerBuild, some, many = 200, 20, 5, 1000, 10_000
 	repo := fakerepo.New(fakerepo.Options{
-		Settings: plan.Settings{Seed: 5, TimeScale: 0.3, OutputScale: 1, ConfigureScale: 0.3, PackageScale: 1}, Steps: 40_000, SourceScale: 0.05,
+		Settings: plan.Settings{Seed: 5, TimeScale: 0.3, OutputScale: 1, ConfigureScale: 0.3, PackageScale: 1},
+		Steps:    40_000, SourceScale: 0.05,
 	})
 	d := &day{b: b}
 	d.toolchain = NewToolchain(&d.store)
@@ -72,7 +73,8 @@ func BenchmarkEvaluatingADay(b *testing.B) {
 	commits, err := sources.Store(b.Context(), append([]fakerepo.Commit{nil}, repo.History(builds, lag)...))
 	d.check(err)
 	for b.Loop() {
-		d.memo, d.trace, d.runs, d.due = evaluator.NewMemo(2<<30), map[step.ID]*step.Entry{}, map[step.ID]*execution{}, map[int][]*execution{}
+		d.memo, d.trace = evaluator.NewMemo(2<<30), map[step.ID]*step.Entry{}
+		d.runs, d.due = map[step.ID]*execution{}, map[int][]*execution{}
 		d.memo.Graphs.Processors = 1
 		for d.submit(commits[0]); len(d.open) > 0; {
 			d.pass()
@@ -89,19 +91,25 @@ func BenchmarkEvaluatingADay(b *testing.B) {
 			var sum time.Duration
 			for _, each := range all {
 				if is(each) {
-					took, toFirstWant, sum = append(took, each.took), append(toFirstWant, each.toFirstWant), sum+each.took
+					took, sum = append(took, each.took), sum+each.took
+					toFirstWant = append(toFirstWant, each.toFirstWant)
 				}
 			}
-			slices.Sort(took)
-			slices.Sort(toFirstWant)
-			b.Logf("%3d %s: mean %v, median %v; median to the first want %v", len(took), name,
-				(sum / time.Duration(len(took))).Round(tick/500), took[len(took)/2].Round(tick/500), toFirstWant[len(took)/2].Round(tick/500))
+			b.Logf("%3d %s: mean %.1f ms, median %.1f; median to the first want %.1f", len(took), name,
+				1000*sum.Seconds()/float64(len(took)), median(took), median(toFirstWant))
 		}
 		report("begin a rebuild", func(each *build) bool { return each.alone >= many })
-		report("inherit the end of one", func(each *build) bool { return each.alone < many && each.alone+each.inherited >= some })
+		report("inherit the end of one", func(each *build) bool {
+			return each.alone < many && each.alone+each.inherited >= some
+		})
 		report("others", func(each *build) bool { return each.alone+each.inherited < some })
 		report("in all", func(*build) bool { return true })
 	}
+}
+
+func median(times []time.Duration) (milliseconds float64) {
+	slices.Sort(times)
+	return 1000 * times[len(times)/2].Seconds()
 }
 
 func (d *day) check(err error) {
@@ -112,15 +120,16 @@ func (d *day) check(err error) {
 
 func (d *day) submit(commit Commit) *build {
 	d.toolchain.Learn(commit)
-	shown, bundle := files{recipe: []byte(plan.TopRecipe), nodes: map[string]content.Node{"src": commit.Sources}}, new(content.Bundle)
+	shown := files{recipe: []byte(plan.TopRecipe), nodes: map[string]content.Node{"src": commit.Sources}}
+	bundle := new(content.Bundle)
 	sealed, _, err := seal.NewSealer(shown, bundle).Seal(d.b.Context(), "build.json")
 	d.check(err)
 	recipe := sealed.Ref
 	_, err = d.store.Upload(d.b.Context(), bundle, []content.Ref{recipe})
 	d.check(err)
 	d.index++
-	b, image := &build{day: d}, step.StampImage(content.Sum(nil))
-	request := evaluator.Request{Recipe: recipe, AcceptedIndex: d.index, Period: 1, Images: map[string]content.Digest{step.DefaultPlatform: image}}
+	b, images := &build{day: d}, map[string]content.Digest{step.DefaultPlatform: step.StampImage(content.Sum(nil))}
+	request := evaluator.Request{Recipe: recipe, AcceptedIndex: d.index, Period: 1, Images: images}
 	b.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
 		b.yield = yield
 		result, err := evaluator.NewBuild(request, d.memo, b).Run(d.b.Context())
@@ -188,7 +197,8 @@ func (d *day) join(task *step.Task, w waiter) {
 	}
 	r := d.runs[task.ID]
 	if r == nil {
-		result, err := d.toolchain.Run(d.b.Context(), &wire.Lease{Command: []byte(task.Command), Inputs: wire.FromMounts(task.Inputs)})
+		lease := &wire.Lease{Command: []byte(task.Command), Inputs: wire.FromMounts(task.Inputs)}
+		result, err := d.toolchain.Run(d.b.Context(), lease)
 		d.check(err)
 		_, err = d.store.Upload(d.b.Context(), &result.Bundle, result.Stored)
 		d.check(err)
