@@ -14,9 +14,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// An identity is a hash of the whole merged tree, which costs far more than a visit. After an edit to a core header, free
-// slots take 30,000 wants as they come, and the longest step must not come last. So steps that need a new identity wait until the
-// walk is over. They are then identified in batches that grow, the longest remaining path first, each batch on several processors.
+// An identity is a hash of the whole merged tree, which costs far more than a visit. After an edit to a core header,
+// free slots take 30,000 wants as they come, and the longest step must not come last. So steps that need a new identity
+// wait until the walk is over. They are then identified in batches that grow, the longest remaining path first, each
+// batch on several processors.
 // Only a light step whose duration is unknown gains nothing by that, and is identified at once.
 const (
 	firstBatch      = 64
@@ -162,7 +163,8 @@ func (rs *resolver) identifyBatch() (full bool) {
 	return full || done < len(jobs)
 }
 
-// runJobs returns how many it has run. What a merge costs is known only afterwards, so each worker stops once it has done a turn's worth.
+// runJobs returns how many it has run. What a merge costs is known only afterwards, so each worker stops once it
+// has done a turn's worth.
 func (d *identifier) runJobs(jobs []*identification, workers int) (done int) {
 	// Helpers take only those of evaluation's processors that no graph uses. The rest are for the scheduler's loops.
 	helpers := min(int32(workers-1), max(int32(d.memo.Processors)-d.memo.atWork.Load(), 0))
