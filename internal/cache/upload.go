@@ -17,7 +17,7 @@ const (
 	blindBytes = 256 << 10
 	blindBlobs = 64
 	// So many files go unasked whatever their size.
-	blindFiles = 4
+	blindFiles = 8
 	// lookAhead is how many trees a question may name, to cover levels that it has not come to.
 	lookAhead = 64
 )

@@ -32,8 +32,8 @@ func (r *round[T]) askSpare() {
 	})
 }
 
-// hasNotBegun reports whether an urgent read has brought nothing for a tick longer than its link explains.
+// hasNotBegun reports whether an urgent read has brought nothing by a tick, though its link is quick.
 func (r *round[T]) hasNotBegun(f *flight, now time.Time) bool {
 	return r.urgent && f.odometers != nil && f.odometers[0].read(now) < leastBytes && r.state.Overdue() == 0 &&
-		now.Sub(f.start) >= minTick+2*f.node.connection.RoundTrip()
+		now.Sub(f.start) >= max(minTick/2, 2*f.node.connection.RoundTrip())
 }

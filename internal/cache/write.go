@@ -73,8 +73,8 @@ func (c *Client) deliver(
 		q.revocable, blob.early = true, urgent
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{
-				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk, Refusable: refusable, User: user,
-				Backdate: backdate, Upload: upload,
+				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk || f.Spare, Refusable: refusable,
+				User: user, Backdate: backdate, Upload: upload,
 			})
 			return written(f, response, err)
 		}
@@ -93,8 +93,8 @@ func (c *Client) deliver(
 				}
 			}
 			response, err := f.node.Write(ctx, &wire.WriteRequest{
-				Digests: digests, Sizes: sizes, Blobs: picked, Once: once, Bulk: bundle.Bulk, Refusable: refusable, User: user,
-				Backdate: backdate,
+				Digests: digests, Sizes: sizes, Blobs: picked, Once: once, Bulk: bundle.Bulk || f.Spare, Refusable: refusable,
+				User: user, Backdate: backdate,
 			})
 			if status.Code(err) == codes.InvalidArgument {
 				for _, i := range f.Blobs {

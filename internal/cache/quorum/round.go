@@ -80,6 +80,8 @@ const (
 type Request struct {
 	Node  int
 	Blobs []int
+	// Spare says that every blob has gone to enough other nodes too.
+	Spare bool
 }
 
 // A Round pursues one goal for one batch of blobs.
@@ -173,12 +175,13 @@ func (r *Round) AskOneOwner() { r.width, r.need = 1, 1 }
 // Next returns the requests to send now. Each must end in Answer, Fail or Recall, if it ends.
 func (r *Round) Next() []Request {
 	requests := make([]Request, len(r.health))
-	ask := func(node, blob int) {
+	ask := func(node, blob int, spare bool) {
 		if replies := r.repliesOf(blob); replies[node] == unasked && r.health[node] != failed {
 			if requests[node].Blobs == nil {
-				requests[node] = Request{node, make([]int, 0, (r.blobs()-blob)*r.width/len(r.health))}
+				requests[node] = Request{node, make([]int, 0, (r.blobs()-blob)*r.width/len(r.health)), true}
 			}
 			replies[node], requests[node].Blobs = asked, append(requests[node].Blobs, blob)
+			requests[node].Spare = requests[node].Spare && spare
 		}
 	}
 	for blob := range r.blobs() {
@@ -200,7 +203,7 @@ func (r *Round) Next() []Request {
 			if r.goal != Find && r.marked(node) {
 				continue
 			}
-			ask(node, blob)
+			ask(node, blob, false)
 			switch overdue := replies[node] == asked && r.health[node] == slow; {
 			case overdue && r.marked(node): // a whole zone gives way as one node would
 			case overdue && spares > 0:
@@ -216,7 +219,7 @@ func (r *Round) Next() []Request {
 			}
 		}
 		if owners := r.Owners(blob); r.idle != nil && r.width < len(owners) && r.idle(owners[r.width]) {
-			ask(owners[r.width], blob)
+			ask(owners[r.width], blob, true)
 		}
 	}
 	r.idle = nil

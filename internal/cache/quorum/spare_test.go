@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -23,7 +24,11 @@ func TestWithASpareAnyOneOwnerMayBeSilent(t *testing.T) {
 		for silent := range asked {
 			r := roundAmongSix(goal)
 			r.AskSpare(func(int) bool { return true })
-			for i, request := range r.Next() {
+			requests := r.Next()
+			if len(slices.DeleteFunc(slices.Clone(requests), func(q quorum.Request) bool { return !q.Spare })) != 1 {
+				t.Errorf("goal %d asks %v", goal, requests)
+			}
+			for i, request := range requests {
 				if i != silent {
 					r.Answer(request.Node, 0, quorum.Yes)
 				}
