@@ -1,6 +1,6 @@
-# A gateway's bytes in flight
+# Bytes in flight
 
-**Problem.** A gateway grew by 1.8 GB from 100 uploads of 8 MiB while the leader was paused. Each download held six chunks of 2 MiB or more for as long as its client stalled. A cache node already [bounds both directions](limits.md).
+**Problem.** A gateway grew by 1.8 GB from 100 uploads of 8 MiB while the leader was paused. Each download held six chunks of 2 MiB or more for as long as its client stalled.
 
 ## Uploads
 
@@ -29,6 +29,17 @@ A download takes room for each chunk, in order of arrival, and reads ahead only 
 
 So a download that has sent nothing for 0.5 s, while another waits, drops its chunks. It fetches the same chunk again when its client goes on. The digest covers the bytes as they were sent. With 300 stalled downloads of 32 MiB, the gateway grew by 343 MiB, against 3,936 before.
 
-## Not counted
+## What gRPC has been given
 
-Answers of under 512 KiB and those of `BatchReadBlobs`, of 3 MiB at most, wait in gRPC without a bound if their client stalls.
+That left answers of under 512 KiB, those of `BatchReadBlobs`, and the last two pieces of each stalled download. gRPC queues them without a bound, and they cannot be taken back. So the call must wait before it makes them.
+A cache node already did that for reads, and learns from its codec when gRPC has let go of an answer. Both now use one package for it.
+
+Waiting brings back the client that reads its downloads in another order than they got room. No bound can serve that client, so it is refused, with a time to try again, once its connection has taken nothing for a minute. A slow link is never refused.
+
+With 400 stalled batches of 3 MB and then 3,000 stalled downloads of 500 KiB, the gateway grew by GROWN MiB, against OLD before. I first counted each answer once, and it grew by 1,206: a blob is in memory as it came and decoded, and a piece of exactly 128 KiB took a buffer of 256.
+
+## A cache node
+
+It had [three bounds](limits.md) that knew nothing of each other: 1 GiB for small writes, 1 GiB for answers, and 64 streams of up to 12 MiB. They now draw on one budget of 1.5 GiB. Each direction may have two thirds, so stalled readers cannot stop writes, or the reverse.
+
+Not counted are requests, answers of under 32 KiB, the two chunks of each of 64 broken uploads that wait for their clients, and 128 MiB of popular chunks. The budget does not shrink on a small machine.

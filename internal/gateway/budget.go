@@ -12,11 +12,12 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/inflight"
 	"github.com/quarrylabs/quarry/internal/content/spool"
 )
 
-// A budget bounds the bytes of blobs that a gateway holds for its clients. It refuses nobody: past it, uploads are
-// not read, and downloads take turns. See journal/bytes-in-flight.md.
+// A budget bounds the bytes of blobs that a gateway holds for its clients. Past it, uploads are not read, and
+// downloads take turns. See journal/bytes-in-flight.md.
 //
 // gRPC reads all that arrives, up to a window for each call, whether or not the call takes it. So a call that is not
 // waiting for its client counts as a whole window, and while too much is counted, the connections of such calls are not
@@ -28,6 +29,7 @@ type budget struct {
 
 	outgoing *semaphore.Weighted
 	waiting  atomic.Int64 // downloads, for outgoing
+	unsent   *inflight.Budget
 }
 
 const (
@@ -38,7 +40,7 @@ const (
 )
 
 func newBudget() *budget {
-	b := &budget{outgoing: semaphore.NewWeighted(maxOutgoingBytes)}
+	b := &budget{outgoing: semaphore.NewWeighted(maxOutgoingBytes), unsent: inflight.New(maxUnsentBytes, 1)}
 	b.eased.L = &b.mu
 	return b
 }
@@ -52,9 +54,10 @@ func (b *budget) wake() {
 // A meteredConn is a client's connection. It stands for its own address, which is how a call finds it.
 type meteredConn struct {
 	net.Conn
-	budget *budget
-	held   atomic.Int64
-	closed atomic.Bool
+	budget  *budget
+	held    atomic.Int64
+	written atomic.Int64
+	closed  atomic.Bool
 }
 
 type meteredAddr struct {
@@ -77,6 +80,12 @@ func (c *meteredConn) Read(buffer []byte) (int, error) {
 		b.mu.Unlock()
 	}
 	return c.Conn.Read(buffer)
+}
+
+func (c *meteredConn) Write(data []byte) (int, error) {
+	n, err := c.Conn.Write(data)
+	c.written.Add(int64(n))
+	return n, err
 }
 
 func (c *meteredConn) Close() error {

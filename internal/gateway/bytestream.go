@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	pieceBytes         = 128 << 10
+	pieceBytes         = 128<<10 - 16 // so that its message fits in a pooled buffer of 128 KiB
 	encoderWindowBytes = 256 << 10
 )
 
@@ -61,7 +61,7 @@ func parseResource(name string, upload bool) (r resource, err error) {
 func (g *gateway) Read(request *bytestream.ReadRequest, stream bytestream.ByteStream_ReadServer) error {
 	r, err := parseResource(request.GetResourceName(), false)
 	offset, limit := request.GetReadOffset(), request.GetReadLimit()
-	part := &section{to: sender{stream}, skip: offset, left: cmp.Or(limit, math.MaxInt64)}
+	plain := r.compressor == repb.Compressor_IDENTITY
 	switch {
 	case err != nil:
 		return err
@@ -69,10 +69,17 @@ func (g *gateway) Read(request *bytestream.ReadRequest, stream bytestream.ByteSt
 		return status.Errorf(codes.OutOfRange, "read_offset is %d, and the blob has %d bytes", offset, r.Size)
 	case limit < 0:
 		return invalid("read_limit is negative")
-	case r.compressor == repb.Compressor_IDENTITY:
-		return g.download(stream.Context(), r.Ref, part)
-	case limit != 0:
+	case !plain && limit != 0:
 		return invalid("a compressed read can have no read_limit")
+	}
+	room, err := g.budget.beginSending(stream.Context(), r.stalledBytes())
+	if err != nil {
+		return err
+	}
+	defer room.end()
+	part := &section{to: sender{stream, room}, skip: offset, left: cmp.Or(limit, math.MaxInt64)}
+	if plain {
+		return g.download(stream.Context(), r.Ref, part)
 	}
 	encoder, _ := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
@@ -82,6 +89,18 @@ func (g *gateway) Read(request *bytestream.ReadRequest, stream bytestream.ByteSt
 		return err
 	}
 	return encoder.Close()
+}
+
+// stalledBytes is what a download holds while its client takes nothing. A paced one drops its chunks.
+func (r resource) stalledBytes() int64 {
+	bytes := 2*r.Size + min(r.Size, pieceBytes) // as it came, and decoded
+	if r.Size >= pacedBytes {
+		bytes = 2 * pieceBytes
+	}
+	if r.compressor != repb.Compressor_IDENTITY {
+		bytes += min(r.Size, encoderBytes)
+	}
+	return bytes
 }
 
 // A section passes on a part of what is written to it.
@@ -102,11 +121,12 @@ func (s *section) Write(data []byte) (int, error) {
 
 type sender struct {
 	stream bytestream.ByteStream_ReadServer
+	room   *sending
 }
 
 func (s sender) Write(data []byte) (int, error) {
 	for piece := range slices.Chunk(data, pieceBytes) {
-		if err := s.stream.Send(&bytestream.ReadResponse{Data: piece}); err != nil {
+		if err := s.room.send(s.stream, &bytestream.ReadResponse{Data: piece}); err != nil {
 			return 0, err
 		}
 	}

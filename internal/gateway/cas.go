@@ -82,6 +82,25 @@ func (g *gateway) BatchUpdateBlobs(
 	return response, g.blobs.write(forCaller(ctx), sound...)
 }
 
+// answerWithinBudget is BatchReadBlobs with an answer that holds its room, which the generated code has no type for.
+func (g *gateway) answerWithinBudget(ctx context.Context, request *repb.BatchReadBlobsRequest) (any, error) {
+	var bytes int64
+	for _, digest := range request.GetDigests() {
+		bytes += min(max(digest.GetSizeBytes(), 0), maxBatchBytes)
+	}
+	bytes = min(bytes, maxBatchBytes) + int64(proto.Size(request))
+	room, err := g.budget.beginSending(ctx, 2*bytes) // read, and encoded
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	defer room.end()
+	response, err := g.BatchReadBlobs(ctx, request)
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	return room.hold(response), nil
+}
+
 // BatchReadBlobs implements repb.ContentAddressableStorageServer.
 func (g *gateway) BatchReadBlobs(
 	ctx context.Context, request *repb.BatchReadBlobsRequest,
@@ -119,6 +138,11 @@ func (g *gateway) GetTree(request *repb.GetTreeRequest, stream repb.ContentAddre
 	if err != nil || request.GetPageSize() < 0 {
 		return invalid("the page's token or size is not valid")
 	}
+	room, err := g.budget.beginSending(stream.Context(), maxBatchBytes)
+	if err != nil {
+		return err
+	}
+	defer room.end()
 	page, pageBytes, passed := new(repb.GetTreeResponse), 0, 0
 	missing, err := g.walk(stream.Context(), root, func(directory *repb.Directory) error {
 		if passed++; passed <= skip {
@@ -127,7 +151,7 @@ func (g *gateway) GetTree(request *repb.GetTreeRequest, stream repb.ContentAddre
 		size, count := proto.Size(directory), len(page.GetDirectories())
 		if count > 0 && (count == int(request.GetPageSize()) || pageBytes+size > maxBatchBytes) {
 			page.NextPageToken = strconv.Itoa(passed - 1)
-			if err := stream.Send(page); err != nil {
+			if err := room.send(stream, page); err != nil {
 				return err
 			}
 			page, pageBytes = new(repb.GetTreeResponse), 0
@@ -140,7 +164,7 @@ func (g *gateway) GetTree(request *repb.GetTreeRequest, stream repb.ContentAddre
 	} else if passed == 0 {
 		return &content.MissingError{Refs: missing}
 	}
-	return stream.Send(page)
+	return room.send(stream, page)
 }
 
 // walk visits each distinct directory of a tree, level by level, and returns those that are missing.

@@ -7,14 +7,17 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/genproto/googleapis/bytestream"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrylabs/quarry/test/harness"
 	"github.com/quarrylabs/quarry/test/remote"
@@ -32,11 +35,11 @@ func peakOf(t *testing.T, node *harness.Node) int {
 	return peak >> 10
 }
 
-func expectBounded(t *testing.T, gateway *harness.Node, before int) {
+func expectBounded(t *testing.T, gateway *harness.Node, before, most int) {
 	t.Helper()
 	grown := peakOf(t, gateway) - before
-	if t.Logf("the gateway grew by %d MiB", grown); grown > mostGrowth {
-		t.Errorf("that is over %d", mostGrowth)
+	if t.Logf("the gateway grew by %d MiB", grown); grown > most {
+		t.Errorf("that is over %d", most)
 	}
 }
 
@@ -73,7 +76,53 @@ func TestStalledDownloadsHoldLittleAndHoldUpNobody(t *testing.T) {
 			t.Errorf("a download that had stalled ended with %v, or has other bytes", err)
 		}
 	}
-	expectBounded(t, gateway, before)
+	expectBounded(t, gateway, before, mostGrowth)
+}
+
+func TestSmallAnswersThatStallHoldLittleAndHoldUpNobody(t *testing.T) {
+	t.Parallel()
+	c := up(t, "--builders", "1", "--schedulers", "1", "--caches", "1")
+	w, s, gateway := c.Workspace(t), open(t, c), c.Role("gateway")[0]
+	blob := noise(500 << 10)
+	digest := s.put(blob)
+	batch := &repb.BatchReadBlobsRequest{Digests: slices.Repeat([]*repb.Digest{digest}, 6)}
+	read := &bytestream.ReadRequest{ResourceName: "blobs/" + remote.Path(digest)}
+	flags, before := remote.Flags(w.Quarry("bazelrc").Expect(t, 0).Stdout), peakOf(t, gateway)
+	for _, kind := range []struct {
+		method  string
+		request any
+		count   int
+	}{
+		{repb.ContentAddressableStorage_BatchReadBlobs_FullMethodName, batch, 400},
+		{"/google.bytestream.ByteStream/Read", read, 3000},
+	} {
+		stalling, err := remote.Dial(flags, grpc.WithStaticStreamWindowSize(64<<10))
+		harness.Check(t, err)
+		var streams []grpc.ClientStream
+		for range kind.count {
+			stream, err := stalling.Conn.NewStream(s.ctx, &grpc.StreamDesc{ServerStreams: true}, kind.method)
+			harness.Check(t, err)
+			harness.Check(t, stream.SendMsg(kind.request))
+			streams = append(streams, stream)
+		}
+		time.Sleep(3 * time.Second) // on a busy machine, the test only shows less
+		equal(t, "another download is whole", s.get(digest) == blob, true)
+		var reads sync.WaitGroup
+		for _, stream := range streams { // which all need the room to come back
+			reads.Go(func() {
+				var err error
+				for err == nil {
+					err = stream.RecvMsg(new(emptypb.Empty))
+				}
+				if !errors.Is(err, io.EOF) {
+					t.Errorf("%s had stalled, and ended with %v", kind.method, err)
+				}
+			})
+		}
+		reads.Wait()
+		harness.Check(t, stalling.Conn.Close())
+	}
+	expectBounded(t, gateway, before, 2*mostGrowth) // their bytes come to 2,600 MiB
 }
 
 func TestUploadsThatWaitForALeaderHoldLittle(t *testing.T) {
@@ -117,5 +166,5 @@ func TestUploadsThatWaitForALeaderHoldLittle(t *testing.T) {
 	time.Sleep(4 * time.Second)
 	scheduler.Signal(t, syscall.SIGCONT)
 	uploads.Wait()
-	expectBounded(t, gateway, before)
+	expectBounded(t, gateway, before, mostGrowth)
 }

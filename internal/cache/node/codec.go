@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quarrylabs/quarry/internal/cache/inflight"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -17,9 +18,6 @@ const (
 	unreadField   = 5
 )
 
-// pooledBytes is a capacity at which gRPC hands a buffer back to its pool. It never does with a tiny one.
-const pooledBytes = 2 << 10
-
 // A sharingCodec encodes the answer to a read without copying its chunks.
 type sharingCodec struct{ encoding.CodecV2 }
 
@@ -27,10 +25,9 @@ func (c sharingCodec) Marshal(message any) (mem.BufferSlice, error) {
 	switch answer := message.(type) {
 	case *wire.ReadResponse:
 		return append(encodeChunks(answer), mem.SliceBuffer(appendFlags(nil, answer))), nil
-	case heldAnswer:
-		// gRPC frees the last buffer when it has sent the others, or has dropped them.
-		last := appendFlags(make([]byte, 0, pooledBytes), answer.ReadResponse)
-		return append(encodeChunks(answer.ReadResponse), mem.NewBuffer(&last, onFree{do: answer.release})), nil
+	case inflight.Held:
+		read := answer.Message.(*wire.ReadResponse)
+		return append(encodeChunks(read), answer.Last(0, func(out []byte) []byte { return appendFlags(out, read) })), nil
 	default:
 		return c.CodecV2.Marshal(message)
 	}
@@ -53,11 +50,3 @@ func appendFlags(out []byte, answer *wire.ReadResponse) []byte {
 	out = protowire.AppendVarint(out, protowire.EncodeBool(answer.GetUnread()))
 	return protowire.AppendVarint(protowire.AppendTag(out, refersField, protowire.VarintType), protowire.EncodeBool(answer.GetRefers()))
 }
-
-// onFree is the pool of one buffer.
-type onFree struct {
-	mem.NopBufferPool
-	do func()
-}
-
-func (p onFree) Put(*[]byte) { p.do() }

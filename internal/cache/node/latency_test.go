@@ -59,8 +59,8 @@ func put(ctx context.Context, client *cache.Client, blob *content.Blob, bulk boo
 	return err
 }
 
-// BenchmarkAWriteAndItsReadBesideBulk has six nodes take 400 writes of the bulk a second each. One may stall for 50 ms in
-// every 150, as if its host took its processor. Each output is read by another client.
+// BenchmarkAWriteAndItsReadBesideBulk has six nodes take 400 writes of the bulk a second each. One may stall for 50
+// ms in every 150, as if its host took its processor. Each output is read by another client.
 func BenchmarkAWriteAndItsReadBesideBulk(b *testing.B) {
 	f := newFarmOn(b, 6, cloudDisk)
 	ctx, stop := context.WithCancel(b.Context())

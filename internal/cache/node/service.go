@@ -130,7 +130,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	return response, nil
 }
 
-// Read implements wire.CacheServer. A sendRoom has bounded the size of its answer.
+// Read implements wire.CacheServer. The budget has bounded the size of its answer.
 func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
 	refs, ok := wire.UnpackRefs(request.GetDigests(), request.GetSizes())
 	if !ok {

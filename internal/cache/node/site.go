@@ -37,7 +37,7 @@ type siteCache struct {
 // ServeSite runs a gateway's cache for its site, until ctx ends.
 func ServeSite(ctx context.Context, config *cluster.NodeConfig, link *failover.Link, store *cache.Client) error {
 	gate := rpc.OpenGate(config, link.Roster())
-	options := append(boundUnsent(MaxUnsentBytes),
+	options := append(boundUnsent(newBudget()),
 		grpc.MaxRecvMsgSize(MaxRequestBytes), grpc.ForceServerCodecV2(sharingCodec{chunk.NewCodec()}))
 	server, err := gate.NewServer(options, sitePolicy)
 	if err != nil {

@@ -10,18 +10,21 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/inflight"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
 	// MaxRequestBytes bounds one message to a cache node.
 	MaxRequestBytes = 8 << 20
-	// MaxTransitBytes bounds the announced sizes of the small writes that a node has begun to receive.
+	// MaxTransitBytes bounds the bytes in flight in each direction. Both together may have half as much again.
 	MaxTransitBytes = 1 << 30
 )
 
 // A transit is the room for small writes that are on their way.
 type transit struct {
+	budget *inflight.Budget
+
 	mu   sync.Mutex
 	used int64
 	line []place // in the order of first refusal
@@ -39,8 +42,8 @@ const placePatience = 5 * time.Second
 
 // boundTransit turns writes away at their header: by the time of a handler or
 // an interceptor, gRPC has the whole message in memory. Clients try again.
-func boundTransit() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.InTapHandle(new(transit).admit), grpc.MaxRecvMsgSize(MaxRequestBytes)}
+func boundTransit(budget *inflight.Budget) []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.InTapHandle((&transit{budget: budget}).admit), grpc.MaxRecvMsgSize(MaxRequestBytes)}
 }
 
 func (t *transit) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
@@ -58,14 +61,23 @@ func (t *transit) admit(ctx context.Context, call *tap.Info) (context.Context, e
 func (t *transit) take(c *caller, size int64, now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	needed := t.used + size
+	if !t.budget.Admit(size, func(free int64) bool { return t.fits(c, size, t.used+free, now) }) {
+		return false
+	}
+	t.used, c.inTransit = t.used+size, c.inTransit+size
+	return true
+}
+
+// fits takes the room that the budget leaves for all small writes. It keeps the line.
+func (t *transit) fits(c *caller, size, room int64, now time.Time) bool {
+	needed, limit := t.used+size, transitLimit(size, c.inTransit, room)
 	if size > chunk.UnannouncedBytes { // the smallest have room of their own
 		t.line = slices.DeleteFunc(t.line, func(p place) bool { return now.Sub(p.tried) > placePatience })
 		at := 0
 		for ; at < len(t.line) && t.line[at].caller != c; at++ {
 			needed += t.line[at].size
 		}
-		switch fits, waits := needed <= transitLimit(size, c.inTransit), at < len(t.line); {
+		switch fits, waits := needed <= limit, at < len(t.line); {
 		case waits && fits:
 			t.line = slices.Delete(t.line, at, at+1)
 		case waits:
@@ -74,27 +86,24 @@ func (t *transit) take(c *caller, size int64, now time.Time) bool {
 			t.line = append(t.line, place{c, size, now})
 		}
 	}
-	if needed > transitLimit(size, c.inTransit) {
-		return false
-	}
-	t.used, c.inTransit = t.used+size, c.inTransit+size
-	return true
+	return needed <= limit
 }
 
 func (t *transit) free(c *caller, size int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.used, c.inTransit = t.used-size, c.inTransit-size
+	t.budget.Free(size)
 }
 
 // transitLimit is how far a write may fill the room, if its connection holds so much already. Slow uploaders
 // refill at once what they free, so they must leave some for each other connection, and the last for others' writes of a few files.
-func transitLimit(size, held int64) int64 {
+func transitLimit(size, held, room int64) int64 {
 	switch {
-	case size <= chunk.UnannouncedBytes && held < MaxTransitBytes/2:
-		return MaxTransitBytes
+	case size <= chunk.UnannouncedBytes && held < room/2:
+		return room
 	case held == 0:
-		return MaxTransitBytes * 7 / 8
+		return room * 7 / 8
 	}
-	return MaxTransitBytes / 2
+	return room / 2
 }

@@ -7,8 +7,8 @@ import (
 
 // filledTransit returns the connections that hold one largest write each, and leave no room for another.
 func filledTransit(now time.Time) (room *transit, holders []*caller) {
-	room = new(transit)
-	for range transitLimit(MaxRequestBytes, 0) / MaxRequestBytes {
+	room = &transit{budget: newBudget()}
+	for range transitLimit(MaxRequestBytes, 0, MaxTransitBytes) / MaxRequestBytes {
 		holders = append(holders, new(caller))
 		room.take(holders[len(holders)-1], MaxRequestBytes, now)
 	}

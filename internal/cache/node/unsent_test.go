@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/quarrylabs/quarry/internal/cache/inflight"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -33,7 +34,8 @@ type readServer struct {
 
 func newReadServer(t *testing.T) *readServer {
 	s := &readServer{t: t, listener: bufconn.Listen(4096), chunk: make([]byte, testReadBytes)}
-	server := grpc.NewServer(append(boundUnsent(testRoomBytes), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))...)
+	bounds := boundUnsent(inflight.New(testRoomBytes, connectionShare))
+	server := grpc.NewServer(append(bounds, grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))...)
 	wire.RegisterCacheServer(server, s)
 	go func() { _ = server.Serve(s.listener) }()
 	t.Cleanup(server.Stop)
