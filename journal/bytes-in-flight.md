@@ -36,7 +36,7 @@ A cache node already did that for reads, and learns from its codec when gRPC has
 
 Waiting brings back the client that reads its downloads in another order than they got room. No bound can serve that client, so it is refused, with a time to try again, once its connection has taken nothing for a minute. A slow link is never refused.
 
-With 400 stalled batches of 3 MB and then 3,000 stalled downloads of 500 KiB, the gateway grew by GROWN MiB, against OLD before. I first counted each answer once, and it grew by 1,206: a blob is in memory as it came and decoded, and a piece of exactly 128 KiB took a buffer of 256.
+With 400 stalled batches of 3 MB and then 3,000 stalled downloads of 500 KiB, the gateway grew by 774 MiB, against 3,997 with no bound. Most of that is garbage, which the ballast lets pile up. I first counted each answer once, and it grew by 1,206: a blob is in memory as it came and decoded, and a piece of exactly 128 KiB took a buffer of 256.
 
 ## A cache node
 

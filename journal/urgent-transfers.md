@@ -10,3 +10,48 @@
 | a write of two chunks | 1 round trip, packing, 1 round trip, checking, 2 writes to the disk, 3 syncs and the rest of another's | packing, 1 round trip, checking beside 1 write and 1 sync, 1 sync |
 | a small read | 1 round trip; 30 ms more if the node stalls | the quicker of 2 nodes |
 | a large read | 1 round trip; 50 ms more if the node stalls | 10 to 20 ms more |
+
+A step with five outputs, such as a link, also asked first whether the nodes had them. Up to eight files now go unasked.
+
+## The roofline
+
+These are worked out, for a builder with one core, at 2.5 ms a round trip and 3 ms a sync. Packing takes 4 ms a MB, and a node's unpacking and hashing 2.5.
+
+| ms | the floor: 1 round trip, 1 sync, and packing and checking in a pipeline | this design | on the farm before |
+| --- | --- | --- | --- |
+| an object of 25 kB | 6 | 6, and up to 3 behind another's sync | 9 |
+| an archive of 2.3 MB | 15 | 24 | 40 to 50 |
+| a program of 3.3 MB, with 1 MB beside it | 23 | 32 | 120 to 139 |
+| reading that program | 11 | 15 | |
+
+So the program's time is mostly not in this path. Links end in herds, on builders that share cores, and the profiles cannot show that wait.
+
+## The changes
+
+| change | why this way |
+| --- | --- |
+| An urgent write goes to all three owners, and needs two. | The third copy is made anyway, so the cluster moves no more bytes. Only the writer's link does, so it is not done beyond 16 MiB of outputs or 1 MiB of sources, nor for a node that is 40 ms away or busy with this client's writes. The third counts as bulk, or a herd's spare copies would delay its needed ones. |
+| An urgent read of up to 256 KiB asks two owners. A larger one asks the second after 10 ms without a byte. | Both draw on [the budget for repeated reads](fetching-twice.md). |
+| A large blob's last chunk is synced with its file, while it is checked. Its name and its record are synced together, in the group that small blobs share. | A start passes over a record whose file has no name, so their order does not matter. The file must be whole before it has a name, so one sync remains before those. |
+| Writes of the bulk and of repair wait up to 10 ms for others. | A node made 410 syncs a second, and its disk 1,800 to 2,400 operations of 3,000. An urgent write nearly always met a sync under way. On a fast disk the wait shrinks with the syncs. |
+| Packing begins before the go-ahead. | It hides that round trip with no change of protocol. Sending unasked would need room in a node's budget for every waiting stream. |
+
+A step is urgent if it has no slack and its build holds fewer than 128 slots. So is a client's upload.
+
+`BenchmarkAWriteAndItsReadBesideBulk` has six nodes in one process, with a model of those syncs and no delay on the network. One node stalls for 50 ms in every 150. These are three alternating runs of 100 calls each, on 32 cores that the host often took, so only the medians of the first two rows are steady.
+
+| ms | before | the disk's changes alone | and urgent |
+| --- | --- | --- | --- |
+| write 25 kB, p50 | 7.0 to 7.5 | 5.7 to 6.2 | 5.4 to 6.7 |
+| write 3.3 MB, p50 | 43 to 48 | 32 to 33 | 32 to 35 |
+| with the stalling node: write 25 kB, p97 | 28 to 48 | 17 to 48 | 12 to 14 |
+| write 3.3 MB, p97 | 74 to 114 | 74 to 98 | 40 to 41 |
+| read 25 kB, p97 | 2 to 32 | 4 to 32 | 1.7 to 1.8 |
+| read 3.3 MB, p97 | 39 to 51 | 45 to 54 | 11 to 28 |
+
+The changes to the disk were not measured apart. With no stalling node, the p97 of writing 3.3 MB was 55 to 386 ms before, and 47 to 126 when urgent.
+
+## Not built
+
+- **A large blob in a pack**, if it packs to one chunk. That saves one more sync, and needs a new format.
+- **Priorities on links.** A connection's calls already take turns by the frame, with 64 KiB in the kernel, so a small call passes a large one. Between connections only the network can choose, by DSCP, which would take a second connection to each node.

@@ -26,9 +26,10 @@ func cloudDisk() vfs.FS {
 	var mu sync.Mutex
 	var begins time.Time // the last sync
 	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncTo {
+		switch op.Kind {
+		case errorfs.OpFileSyncTo:
 			time.Sleep(syncTime / 3)
-		} else if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+		case errorfs.OpFileSync, errorfs.OpFileSyncData:
 			mu.Lock()
 			if now := time.Now(); now.After(begins.Add(syncTime)) {
 				begins = now
@@ -38,6 +39,7 @@ func cloudDisk() vfs.FS {
 			ends := begins.Add(syncTime)
 			mu.Unlock()
 			time.Sleep(time.Until(ends))
+		default:
 		}
 		return nil
 	}))
