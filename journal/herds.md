@@ -59,3 +59,23 @@ A Day on 1,000 builders in seven cells (351c8e8e) lost 4 s of its median 8 s in 
 The two factors are guesses. Only a test of the dispatcher had checked these changes when they were made.
 
 **Not built.** A herd still has only the builders of one cell. Booking a builder of another would need the hint and the step to meet there.
+
+## Steps that left their bookings
+
+In a Day on the farm, the last step staged for 0.10 s on average, and a link for 0.11 s. With one input to fetch, each should take about 0.03 s.
+
+A Day with stand-ins gave the hints and wants of one cell: 294 last steps and 1,592 links. A throwaway test replayed them into the dispatcher, with 143 builders of one core on 50 machines. Each builder fetched at 100 MB/s, and read its steps' inputs four times as fast, one step at a time. The figures are the wait for inputs and for the core. They are a model's, from one trace, which was taken on a starved machine.
+
+| change | last step: mean; p90, ms | link: mean; p90 | kept |
+| --- | --- | --- | --- |
+| none | 47; 32 | 81; 238 | |
+| The booked builder is always a candidate, and other steps' prefetches count an eighth | 45; 42 | 80; 213 | no |
+| A bulky step's first want ends its booking for all builds | 41; 32 | 82; 244 | yes |
+| Neighbours on a machine count an eighth as much once the step starts | 33; 21 | 81; 241 | yes |
+| Both of those | 33; 21 | 80; 227 | |
+| Sharing a core counts a quarter too | 21; 21 | 80; 227 | no: steps without a booking then wait for a full builder |
+| Links' bookings consider eight more builders, or discount fetching more | 22; 21 with the row above | 78; 212 | no |
+
+So the last step was leaving a builder that had its inputs, for fear of a neighbour that had long finished fetching. It also took the other builds' parts in its own booking for a rival.
+
+Links did not move. Most of their wait is that a herd's variants of one link share a booking, and then a core. Giving each its own would fetch up to 30 MB more for each, from cache nodes that are already the busiest part.

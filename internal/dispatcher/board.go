@@ -59,8 +59,8 @@ func (bd *board) DropBuild(id string) {
 	delete(bd.builds, id)
 	bd.aboveBatch -= count(b.priority > wire.Batch)
 	b.dropped = true
-	for name := range b.bookings {
-		b.cancelBooking(name)
+	for _, booking := range b.bookings {
+		booking.Cancel()
 	}
 	for _, s := range b.shares {
 		s.Close()
@@ -70,7 +70,7 @@ func (bd *board) DropBuild(id string) {
 		bd.release(b, t)
 	}
 	bd.releaseHandedOver(b)
-	b.tasks, b.shares, b.started, b.parked = nil, nil, nil, nil
+	b.tasks, b.shares, b.started, b.parked, b.bookings = nil, nil, nil, nil, nil
 }
 
 // Want asks for steps on behalf of a build, which must not be waiting for them already, but see Restate.
@@ -83,7 +83,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 	settled := bd.lookAgain(wants, known)
 	for i, want := range wants {
 		if len(b.bookings) > 0 {
-			b.cancelBooking(step.FullName(want.Route, want.Name))
+			b.fulfilBooking(step.FullName(want.Route, want.Name))
 		}
 		if len(bd.takeover.failures) > 0 && bd.resumes(b) && bd.answerLate(b, want) {
 			continue

@@ -153,3 +153,48 @@ func TestAHerdSpreadsOverMachines(t *testing.T) {
 		}
 	}
 }
+
+// The herd is larger than the number of machines, so neighbours are unavoidable. Other builders lack only a little.
+func TestABulkyStepStaysWhereItWasBookedBesideANeighbour(t *testing.T) {
+	f := newFarm(t)
+	for i, machine := range []uint64{1, 1, 2} {
+		b := f.addBuilder(strconv.Itoa(i), 32)
+		b.state.Machine, b.silent = machine, i == 2
+	}
+	f.pass(time.Second)
+	steps := []step.Want{linkOfBuild(0, 0), linkOfBuild(1, 0)}
+	hint := func(build string, link step.Want, known int) {
+		f.submit(build, "u")
+		f.Expect(build, []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs[:known]}})
+		f.flush()
+	}
+	hint("0", steps[0], 300)
+	hint("1", steps[1], 300)
+	f.builders[2].silent = false
+	f.pass(tick)
+	hint("other", linkOfBuild(2, 0), 280)
+	f.DropBuild("other")
+	f.wantCount("builders that fetch", len(f.finishPrefetches()), 3)
+	f.Want("0", steps[:1])
+	f.Want("1", steps[1:])
+	f.flush()
+	f.wantRunning(map[*builder]int{f.builders[0]: 1, f.builders[1]: 1})
+}
+
+// The other builds' wants come through other schedulers, a moment later.
+func TestABulkyStepThatBuildsShareGoesToItsBookingAtTheFirstWant(t *testing.T) {
+	f := newFarm(t)
+	earlier := f.addBuilder("earlier", 32)
+	link := linkOfBuild(1000, 1)
+	link.Inputs = link.Inputs[:280]
+	f.submit("earlier", "u", link)
+	f.succeed(earlier)
+	earlier.silent = true
+	f.pass(time.Second)
+	steps, told := herd(f, 1, -1)
+	f.connect(earlier)
+	f.Want("0", steps[:1])
+	if f.flush(); !told[f.busyBuilder()] {
+		t.Errorf("it runs on %s, which has not fetched for it", f.busyBuilder().name)
+	}
+}

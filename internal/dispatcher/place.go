@@ -135,9 +135,9 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 // stride is a prime that spreads choices over a pool, whose neighbours may share a machine.
 const stride = 7919
 
-func (b *build) cancelBooking(name string) {
+func (b *build) fulfilBooking(name string) {
 	if booking, booked := b.bookings[name]; booked {
-		booking.Cancel()
+		booking.Fulfil()
 		delete(b.bookings, name)
 	}
 }

@@ -23,12 +23,12 @@ type Booking struct {
 	builder *Builder
 	step    *Step // as far as it is known
 	load    int64
-	builds  int
+	builds  int // that share it; 0 once it has ended
 }
 
 // Cancel ends one build's part in a booking, which may be nil.
 func (k *Booking) Cancel() {
-	if k == nil {
+	if k == nil || k.builds == 0 {
 		return
 	}
 	if k.builds--; k.builds == 0 {
@@ -36,6 +36,15 @@ func (k *Booking) Cancel() {
 		open := &k.step.lineage.bookings
 		*open = slices.DeleteFunc(*open, func(other *Booking) bool { return other == k })
 	}
+}
+
+// Fulfil is Cancel for a build that now wants the step. A bulky one takes the core that was booked, so the other builds
+// lose their parts too. The step would otherwise keep away from its own booking.
+func (k *Booking) Fulfil() {
+	if k != nil && k.step.bulky() {
+		k.builds = min(k.builds, 1)
+	}
+	k.Cancel()
 }
 
 func (k *Booking) count(times int) {
@@ -50,7 +59,7 @@ func (k *Booking) count(times int) {
 // last booking, which ends, or nil.
 func (p *Placer) Anticipate(s *Step, earlier *Booking, o Options) *Booking {
 	k := earlier // its builder has fetched for s
-	if serves := s.servedBy(o); k == nil || !serves(k) {
+	if serves := s.servedBy(o); k == nil || k.builds == 0 || !serves(k) {
 		earlier.Cancel()
 		joins := func(k *Booking) bool { return (!s.bulky() || len(k.step.inputs) == len(s.inputs)) && serves(k) }
 		if at := slices.IndexFunc(s.lineage.bookings, joins); at >= 0 {

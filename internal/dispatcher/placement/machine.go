@@ -11,6 +11,10 @@ type machine struct {
 // neighbourShare says how much less a neighbour's bulky step is in the way than one on the same core.
 const neighbourShare = 4
 
+// fetchedShare says how much less it is in the way once the inputs have come. The two then share no link, and read
+// their files several times as fast as they were fetched. More would drive steps from the builders that were booked.
+const fetchedShare = 8
+
 // SetMachine says which builders share one. A builder with the id 0 is taken to be alone.
 func (p *Placer) SetMachine(b *Builder, id uint64) {
 	old := b.machine

@@ -179,10 +179,11 @@ func (p *Placer) crowding(s *Step, b *Builder) time.Duration {
 	if !s.bulky() {
 		return lightCrowding * time.Duration(b.bulkyRuns/max(b.Cores, 1))
 	}
-	return p.timeToFetch(&Builder{}, s.large)*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)
+	return p.timeToFetch(&Builder{}, s.large)*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)/fetchedShare
 }
 
-// neighbourCost returns what a bulky step loses to those of the other builders on b's machine.
+// neighbourCost returns what a bulky step loses to those of the other builders on b's machine, over its fetching and
+// its run.
 func (p *Placer) neighbourCost(s *Step, b *Builder) time.Duration {
 	bulky, _ := p.neighbours(b)
 	return p.timeToFetch(&Builder{}, s.large) * time.Duration(bulky) / neighbourShare
