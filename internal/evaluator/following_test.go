@@ -1,10 +1,13 @@
 package evaluator_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/test/model"
 )
 
 const compilesInRebuild = 12_000
@@ -63,6 +66,49 @@ func TestABuildGoesOnWithoutAFirstThatIsStuckOrCancelled(t *testing.T) {
 		if second.rest(); paused == 0 || second.progress.Wanted != compilesInRebuild || cancelled != (second.idle == paused) {
 			t.Errorf("cancelled is %t, and it wants %d steps after %v", cancelled, second.progress.Wanted, second.idle)
 		}
+	}
+}
+
+// withEdits adds to the header's edit one of a source, and one of a library's own header if that is named.
+func withEdits(source, library string) *model.Value {
+	steps := underHeader(compilesInRebuild, "edited").Recipe.Steps
+	steps[source].Inputs[0].Reference.Local = model.File("the build's own")
+	if library != "" {
+		steps[library+"/headers"].Inputs[0].Reference.Local = model.File("the build's own")
+	}
+	return seal(steps, from("link"))
+}
+
+func (b *build) wantsOf(prefix string) (count int) {
+	for _, r := range b.farm.running {
+		if strings.HasPrefix(r.Name, prefix) && slices.Equal(r.waiters, []*build{b}) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestACommitsOwnEditsGoAheadOfTheRebuildThatItInherits(t *testing.T) {
+	const source, library = "components/module77/source7742.o", "components/module99"
+	f, first := beforeRebuild(t)
+	follower := f.submit(withEdits(source, library))
+	for follower.idle == 0 && !follower.waiting {
+		follower.resume()
+	}
+	if own := follower.wantsOf(library + "/"); follower.wantsOf(source) != 1 || own != objectsPerArchive {
+		t.Errorf("while it follows, it wants the edited source %d times, and %d of the library", follower.wantsOf(source), own)
+	}
+
+	f, first = beforeRebuild(t)
+	first.cancel()
+	f.memo, f.wants = evaluator.NewMemo(1<<30), 0
+	f.build(underHeader(compilesInRebuild, ""))
+	alone := f.submit(withEdits(source, ""))
+	for alone.wantsOf(source) == 0 {
+		alone.resume()
+	}
+	if f.wants > 256 {
+		t.Errorf("the first to meet the rebuild wants its edit among %d others", f.wants)
 	}
 }
 

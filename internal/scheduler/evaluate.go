@@ -7,7 +7,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -55,7 +54,8 @@ func contain[T any](evaluate func() (T, error)) (result T, err error) {
 // A task is the shard.Task and the shard.Runtime of one goroutine.
 type task struct {
 	content.Store
-	processors *semaphore.Weighted
+	processors processors
+	effort     effort // of its next Compute
 	woken      signal
 	stop       context.CancelFunc
 }
@@ -68,17 +68,27 @@ func (t *task) Wake() { t.woken.raise() }
 func (t *task) Stop() { t.stop() }
 
 func (t *task) Wait(ctx context.Context) error {
+	t.effort = freshWork
 	_, err := receive(ctx, t.woken)
 	return err
 }
 
-func (*task) Sleep(ctx context.Context, duration time.Duration) error { return sleep(ctx, duration) }
+func (t *task) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	t.effort = freshWork
+	return t.Store.Fetch(ctx, refs, receive)
+}
+
+func (t *task) Sleep(ctx context.Context, duration time.Duration) error {
+	t.effort = freshWork
+	return sleep(ctx, duration)
+}
 
 func (t *task) Compute(ctx context.Context, work func()) error {
-	if err := t.processors.Acquire(ctx, 1); err != nil {
+	if err := t.processors.acquire(ctx, t.effort); err != nil {
 		return err
 	}
-	defer t.processors.Release(1)
+	defer t.processors.release(t.effort)
+	t.effort = bulkWork
 	work()
 	return nil
 }

@@ -155,15 +155,15 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 		if _, err := await(ctx, h, b.Account); err != nil { // so that no processor waits for a cell
 			return err
 		}
-		if err := h.processors.Acquire(ctx, 1); err != nil {
+		if err := h.processors.acquire(ctx, bulkWork); err != nil {
 			return err
 		}
 		timings, err := h.timings(ctx, name, b)
 		if record.GetResult().GetFailure() != nil { // a build that succeeds stops no step that it needs
-			h.processors.Release(1)
+			h.processors.release(bulkWork)
 			patience, cancel := context.WithTimeout(ctx, timingsPatience/2)
 			h.keepStoppedLogs(patience, b, timings.GetSpans())
-			if cancel(); h.processors.Acquire(ctx, 1) != nil {
+			if cancel(); h.processors.acquire(ctx, bulkWork) != nil {
 				return ctx.Err()
 			}
 		}
@@ -172,7 +172,7 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 		data, unencoded := timeline.Encode(timings)
 		// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.
 		useful := len(timings.GetSpans()) > 0 || timings.GetWhole() && record.GetResult().GetProgress().GetRan() > 0
-		if h.processors.Release(1); err != nil || unencoded != nil || !useful {
+		if h.processors.release(bulkWork); err != nil || unencoded != nil || !useful {
 			return cmp.Or(err, unencoded)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timingsPatience-time.Second) // the leader still gets the usage

@@ -74,8 +74,8 @@ type scheduler struct {
 	heap    int64
 	box     *blackbox.Box
 	queries *semaphore.Weighted
-	// processors keeps evaluation from starving Raft and the builders' streams.
-	processors *semaphore.Weighted
+
+	processors processors
 	finished   *mailbox[*wire.Build]      // see rehearse
 	lastLarge  atomic.Pointer[wire.Build] // for stampAhead
 	builders   builderCalls
@@ -133,7 +133,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		caches:     leader.NewCacheWatch(roster.Members, func() { s.shard.Memo().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
-		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(shard.MaxQuestions),
+		processors: newProcessors(processors), queries: semaphore.NewWeighted(shard.MaxQuestions),
 	}
 	s.ledger, err = ledger.Open(ledger.Config{
 		Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach,

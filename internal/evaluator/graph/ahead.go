@@ -16,8 +16,9 @@ import (
 // have changed, or the longest of a rebuild. So a step first begins those of its dependencies that lead to such a step, and its generators, and
 // pauses. Their wants leave, and the walk goes on while they run. A step is still begun by one that needs it, so a wrong lead runs nothing.
 const (
-	// More changed steps than these are no leads. A merge tends to be headers, which many steps include.
-	maxChanges, maxChangedMerges = 512, 16
+	// Changed steps are leads if they are few, or too few for a rebuild. A merge tends to be headers, which many steps
+	// include. Those are judged apart, since a commit's own edits must not wait behind a rebuild that it inherits.
+	fewChanges, maxChangedMerges = 512, 16
 	rebuildDivisor               = 8              // of a recipe's steps
 	longestLeads                 = 3 * firstBatch // two batches
 	// Past maxEarlyWants, or after firstBatch at once, the others leave in the order of their remaining paths.
@@ -46,6 +47,16 @@ type lead struct {
 	place uint32 // in consumers
 }
 
+// A leadKind says which of a step's inputs go ahead.
+type leadKind uint8
+
+const (
+	noLead     leadKind = iota
+	someInputs          // those that are leads
+	editedStep          // likewise, and it has changed itself
+	allInputs           // unless they are over maxEarlyWants
+)
+
 // findLeads takes a recipe that no build has opened before.
 func (r *recipes) findLeads(in *instance) {
 	if len(in.pages) < leastLeadPages || !r.runsSteps() {
@@ -57,42 +68,60 @@ func (r *recipes) findLeads(in *instance) {
 			pages = append(pages, p)
 		}
 	}
-	names, spreads := changedSteps(pages)
+	commands, merges, spreads := changedSteps(pages)
+	var longest []string
 	if spreads {
-		names = append(names, r.memo.longestOf(in, pages)...)
+		longest = r.memo.longestOf(in, pages)
 	}
 	c, t := r.memo.consumers, &r.turn
 	if t.leads == nil {
-		t.leads = map[lead]bool{}
+		t.leads = map[lead]leadKind{}
 	}
-	for _, name := range names {
-		for next, depth := 1+c.place(in, name), 0; next > 0 && depth < maxLeadDepth && !t.leads[lead{in, next - 1}]; depth++ {
-			t.leads[lead{in, next - 1}], next = true, c[next-1].Load()
+	for _, name := range slices.Concat(commands, merges, longest) {
+		next := 1 + c.place(in, name)
+		for depth := 0; next > 0 && depth < maxLeadDepth && t.leads[lead{in, next - 1}] == noLead; depth++ {
+			t.leads[lead{in, next - 1}], next = someInputs, c[next-1].Load()
+		}
+	}
+	for _, name := range commands {
+		t.leads[lead{in, c.place(in, name)}] = editedStep
+	}
+	// Only the last step to need a merge is known. Others most likely lie beside that one, as the compiles of a library do.
+	for _, name := range merges {
+		if user := c[c.place(in, name)].Load(); user > 0 {
+			if library := c[user-1].Load(); library > 0 {
+				t.leads[lead{in, library - 1}] = allInputs
+			}
 		}
 	}
 }
 
-// changedSteps returns the steps of new pages that no build has seen, unless they are many. It also says whether many may have to run.
-func changedSteps(pages []*Page) (names []string, spreads bool) {
-	steps, changed, merges := 0, 0, 0
+// changedSteps returns the steps that no build has seen, on the pages that no build has had: those with a command, and
+// the merges, unless either are many. It also says whether many steps may have to run.
+func changedSteps(pages []*Page) (commands, merges []string, spreads bool) {
+	steps, changed := 0, 0
 	for _, p := range pages {
 		steps += p.Len()
+		isOwn := p.holders.Load() == 0
 		for i := 0; !p.offered.Load() && i < p.Len(); i++ {
 			if p.inherited != nil && p.inherited[i] || p.visits[i].Load() != nil {
 				continue
 			}
-			if changed++; p.Command(i) == "" {
-				merges++
-			}
-			if changed <= maxChanges {
-				names = append(names, p.Name(i))
+			isMerge := p.Command(i) == ""
+			if changed, spreads = changed+1, spreads || isMerge; isOwn && isMerge {
+				merges = append(merges, p.Name(i))
+			} else if isOwn {
+				commands = append(commands, p.Name(i))
 			}
 		}
 	}
-	if changed > maxChanges || merges > maxChangedMerges {
-		names = nil
+	if len(commands) > max(fewChanges, steps/rebuildDivisor) {
+		commands = nil
 	}
-	return names, merges > 0 || changed > steps/rebuildDivisor
+	if len(merges) > maxChangedMerges {
+		merges = nil
+	}
+	return commands, merges, spreads || changed > steps/rebuildDivisor
 }
 
 // A ranking has the longest steps of some recipe, as of when the Memo had learnt so many durations.
@@ -157,8 +186,19 @@ func (d durations) longest(in *instance, pages []*Page) (names []string) {
 	return names
 }
 
-func (g *ground) isLead(in *instance, name string) bool {
-	return len(g.turn.leads) > 0 && g.turn.leads[lead{in, g.memo.consumers.place(in, name)}]
+func (g *ground) leadKindOf(in *instance, name string) leadKind {
+	if len(g.turn.leads) == 0 {
+		return noLead
+	}
+	return g.turn.leads[lead{in, g.memo.consumers.place(in, name)}]
+}
+
+func (g *ground) isLead(in *instance, name string) bool { return g.leadKindOf(in, name) != noLead }
+
+// isEdited says whether a step is thought to have changed with this commit. Those all leave before the walk goes on.
+func (g *ground) isEdited(n *node) bool {
+	return g.turn.early < maxEarlyWants && (g.leadKindOf(n.in, n.name) == editedStep ||
+		n.parent.isStep() && g.leadKindOf(n.parent.in, n.parent.name) == allInputs)
 }
 
 // lookAhead begins the most urgent of a step's dependencies, and says whether the others should wait.
@@ -169,7 +209,11 @@ func (k *walker) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
 	}
 	// The leads may lie below another of the recipe's outputs.
 	pause = len(t.leads) > 0 && !n.parent.isStep() && len(uses) > 0 && len(t.paused) < maxEarlyWants
-	leads := k.isLead(n.in, n.name)
+	kind := k.leadKindOf(n.in, n.name)
+	leads := kind != noLead
+	if kind == allInputs && len(uses) <= maxEarlyWants && n.parent.isStep() {
+		return false
+	}
 	if !leads && (!p.opensSeveral || len(uses) < 2 || !k.runsSteps()) {
 		return pause
 	}
@@ -202,7 +246,7 @@ func (g *ground) unsent() int { return len(g.Asks) + g.turn.unidentified.Len() }
 func (g *Graph) hasEarlyWants() bool {
 	t := &g.turn
 	return len(g.nodes.agenda) == 0 && len(t.paused) > 0 && t.paused[0].next == 0 &&
-		g.unsent() > 0 && t.early < maxEarlyWants
+		g.unsent() > 0 && (t.early < maxEarlyWants || t.unidentified.edited > 0)
 }
 
 func (g *Graph) sendEarly() {

@@ -40,7 +40,7 @@ type following struct {
 
 // noteUnidentified takes a step that is about to get in line for its identity. A lead waits for nobody.
 func (d *identifier) noteUnidentified(n *node, page *Page, inputs []*content.Node) {
-	if !d.runsSteps() || n.in.hashOf(n.name)%stepsPerMark != 0 || d.isLead(n.in, n.name) {
+	if !d.runsSteps() || n.in.hashOf(n.name)%stepsPerMark != 0 || d.isLead(n.in, n.name) || d.isEdited(n) {
 		return
 	}
 	f, index := &d.following, int(n.at.index)

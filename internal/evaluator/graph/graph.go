@@ -123,7 +123,7 @@ type turn struct {
 	unidentified unidentified
 
 	// See ahead.go.
-	leads      map[lead]bool
+	leads      map[lead]leadKind
 	early      int // the steps that have gone ahead
 	sendsEarly bool
 

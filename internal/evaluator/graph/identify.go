@@ -44,11 +44,17 @@ type unidentified struct {
 	jobs   []*identification
 	serial int
 	batch  int // the size of the last
+	edited int // jobs: see isEdited
 }
 
 func (u *unidentified) Len() int      { return len(u.jobs) }
 func (u *unidentified) Swap(i, j int) { u.jobs[i], u.jobs[j] = u.jobs[j], u.jobs[i] }
-func (u *unidentified) Push(job any)  { u.jobs = append(u.jobs, job.(*identification)) }
+
+func (u *unidentified) Push(job any) {
+	if u.jobs = append(u.jobs, job.(*identification)); job.(*identification).edited {
+		u.edited++
+	}
+}
 
 func (u *unidentified) Less(i, j int) bool {
 	a, b := u.jobs[i], u.jobs[j]
@@ -57,7 +63,9 @@ func (u *unidentified) Less(i, j int) bool {
 
 func (u *unidentified) Pop() any {
 	last := u.jobs[len(u.jobs)-1]
-	u.jobs = slices.Delete(u.jobs, len(u.jobs)-1, len(u.jobs))
+	if u.jobs = slices.Delete(u.jobs, len(u.jobs)-1, len(u.jobs)); last.edited {
+		u.edited--
+	}
 	return last
 }
 
@@ -65,6 +73,7 @@ func (u *unidentified) Pop() any {
 type identification struct {
 	remaining time.Duration
 	serial    int
+	edited    bool
 	node      *node
 	page      *Page
 	inputs    []*content.Node
@@ -97,7 +106,7 @@ func (d *identifier) identify(n *node, page *Page, inputs []*content.Node) *reso
 	u := &d.turn.unidentified
 	u.serial++
 	heap.Push(u, &identification{
-		remaining: d.nodes.pathToEnd(n), serial: u.serial,
+		remaining: d.nodes.pathToEnd(n), serial: u.serial, edited: d.isEdited(n),
 		node: n, page: page, inputs: slices.Clone(inputs), image: d.turn.image,
 	})
 	return nil
