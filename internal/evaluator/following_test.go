@@ -72,9 +72,9 @@ func TestABuildGoesOnWithoutAFirstThatIsStuckOrCancelled(t *testing.T) {
 // withEdits adds to the header's edit one of a source, and one of a library's own header if that is named.
 func withEdits(source, library string) *model.Value {
 	steps := underHeader(compilesInRebuild, "edited").Recipe.Steps
-	steps[source].Inputs[0].Reference.Local = model.File("the build's own")
+	steps[source].Inputs[0].Local = model.File("the build's own")
 	if library != "" {
-		steps[library+"/headers"].Inputs[0].Reference.Local = model.File("the build's own")
+		steps[library+"/headers"].Inputs[0].Local = model.File("the build's own")
 	}
 	return seal(steps, from("link"))
 }
@@ -90,7 +90,7 @@ func (b *build) wantsOf(prefix string) (count int) {
 
 func TestACommitsOwnEditsGoAheadOfTheRebuildThatItInherits(t *testing.T) {
 	const source, library = "components/module77/source7742.o", "components/module99"
-	f, first := beforeRebuild(t)
+	f, _ := beforeRebuild(t)
 	follower := f.submit(withEdits(source, library))
 	for follower.idle == 0 && !follower.waiting {
 		follower.resume()
@@ -99,7 +99,7 @@ func TestACommitsOwnEditsGoAheadOfTheRebuildThatItInherits(t *testing.T) {
 		t.Errorf("while it follows, it wants the edited source %d times, and %d of the library", follower.wantsOf(source), own)
 	}
 
-	f, first = beforeRebuild(t)
+	f, first := beforeRebuild(t)
 	first.cancel()
 	f.memo, f.wants = evaluator.NewMemo(1<<30), 0
 	f.build(underHeader(compilesInRebuild, ""))

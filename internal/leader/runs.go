@@ -8,8 +8,12 @@ import (
 // Neighbouring builds inherit the same rebuilds, and each evaluator that meets one identifies all its steps. So on a
 // busy farm, builds go to as few evaluators as have time, in runs. See journal/following.md.
 
-// runBuilds is the length of a run, and about how many more builds than another an evaluator may come to hold.
-const runBuilds = 100
+const (
+	runBuilds = 100
+	// An evaluator keeps the next run too, unless it holds about mostAhead builds more than another. One that takes over
+	// must identify all that has been rebuilt meanwhile, and the loss of one repeats all its evaluations.
+	mostAhead = 4 * runBuilds
+)
 
 // runs says which of two equally fit evaluators gets a build.
 type runs struct {
@@ -25,7 +29,7 @@ func (l *Leader) compareRuns(a, b *Evaluator) int {
 	if !l.IsBusy() {
 		return 0
 	}
-	if r.left == 0 && len(a.builds)/runBuilds != len(b.builds)/runBuilds {
+	if r.left == 0 && len(a.builds)/mostAhead != len(b.builds)/mostAhead {
 		return cmp.Compare(len(a.builds), len(b.builds))
 	}
 	return cmp.Compare(uint(slices.Index(r.order, a)), uint(slices.Index(r.order, b))) // an absent one comes last

@@ -29,15 +29,15 @@ func threeFollowers(t *testing.T) (submit func(rests bool) *leader.Build) {
 func TestNeighbouringBuildsGoToOneEvaluatorAndAllGetTheirShare(t *testing.T) {
 	submit, held := threeFollowers(t), map[string]int{}
 	var turns []string
-	for range 900 {
+	for range 2400 {
 		turns = append(turns, submit(true).Evaluator())
 		held[turns[len(turns)-1]]++
 	}
-	if turns = slices.Compact(turns); len(turns) > 10 {
+	if turns = slices.Compact(turns); len(turns) > 6 {
 		t.Errorf("the builds changed their evaluator %d times", len(turns))
 	}
 	for _, name := range []string{"follower", "second", "third"} {
-		if held[name] < 200 || held[name] > 400 {
+		if held[name] < 700 || held[name] > 900 {
 			t.Errorf("the evaluators hold %v", held)
 		}
 	}
