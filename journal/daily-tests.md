@@ -12,7 +12,7 @@ A recipe has no optional input, and nothing in it can go on past a failure. Whic
 | Make each test a generator that asks for more. | It adds a step to each test, and still cannot pass over a broken edge. |
 | **The client goes in rounds.** | Chosen. The generated recipe offers each edge's layer, and the client lays trees together. |
 
-**A verdict without a file.** A test that globs for its cases passes on a tree that lacks them. So each test reports its looks, and the client compares those with the outputs of the edges that it lacked. For compiles and links that is exact. A custom edge may write what it does not declare, so any absent path counts while one is lacking. It may also change a file that exists, which no look shows. A run of all tests therefore gives each the custom edges. A run of chosen tests does not, and then equals `ninja PROGRAM && ctest -R`.
+**A verdict without a file.** A test that globs for its cases passes on a tree that lacks them. So each test reports its looks, and the client compares those with the outputs of the edges that it lacked. For compiles and links that is exact. A custom edge may write what it does not declare, so any absent path counts while one is lacking. It may also change a file that exists, which no look shows. Each test therefore gets the custom edges that can be built. That costs little, since its compiles wait for most of them anyway.
 
 The client judges, and not the step, so that a test's identity does not depend on what else is built.
 
@@ -22,5 +22,9 @@ The client judges, and not the step, so that a test's identity does not depend o
 - The stand-in for git probes its own directory, which passed for a missed file. Only the sources and the build directory count.
 - A compile waits for all generated headers, also those that need a broken library. If that alone holds up a test, the project is translated once more without those waits.
 - The same rule took each link that lists its tests for a maker of headers. So test programs were built one after another.
+- Chosen tests at first did without the custom edges. A tester showed a test that passed on a file which one of those replaces.
+- With a pattern, a broken program that lists its own tests gave only a note, though its tests might match. It now fails the command.
+- Each of RocksDB's tests ran three times, and then failed. CTest asks for the status of each program that lists tests, which passed for a [comparison of times](translation-two-orders.md). Undoing a run then tried to date `/tmp`, which a step does not own. Both were true of the output `tests` too.
+- A pattern was matched against `twin (2)`, the step's name for Meson's second test of that name, and so missed it.
 
 **Shards** use GoogleTest's variables. Whether a program heeds them is known only once it is built, so the step looks for the variable's name in it. Otherwise the first shard does all.

@@ -106,8 +106,8 @@ func addSubmitFlags(command *cobra.Command, options *client.Options) {
 func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	ctx := command.Context()
 	source, err := b.openSource(args[0])
-	if err == nil && b.project != nil && source.Output != nil && !b.project.Has(*source.Output) {
-		source.Text, err = b.forTarget(*source.Output)
+	if err == nil {
+		source.Text, err = b.forTarget()
 	}
 	if err != nil {
 		return err

@@ -4,19 +4,25 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/project"
 	"github.com/quarrylabs/quarry/internal/project/goal"
 )
 
+type compdbCommand struct {
+	buildCommand
+	file string
+}
+
 func newCompdbCommand() *cobra.Command {
-	var b buildCommand
-	var file string
+	var c compdbCommand
 	command := &cobra.Command{
 		Use:   "compdb [FILE]",
 		Short: "Write compile_commands.json for your editor",
@@ -27,33 +33,65 @@ are built, and kept in your cache directory. Run it again when those or the flag
 		Example: `  quarry compdb
   quarry compdb release.json -o ../release/compile_commands.json`,
 		Args: cobra.MaximumNArgs(1),
-		RunE: b.console.run(func(command *cobra.Command, args []string) error {
-			ctx, g := command.Context(), goal.Goal{Kind: goal.Headers}
-			source, err := b.openProject(args)
+		RunE: c.console.run(c.run),
+	}
+	c.addCopyFlags(command)
+	command.Flags().StringVarP(&c.file, "output", "o", "", "write to `PATH`, and not into the project")
+	return command
+}
+
+func (c *compdbCommand) run(command *cobra.Command, args []string) error {
+	ctx, g := command.Context(), goal.Goal{Kind: goal.Headers}
+	source, err := c.openProject(args)
+	if err != nil {
+		return err
+	} else if c.project.IsGo || source.Output != nil {
+		return usageErrorf("give the recipe of a CMake or Meson project, with no target")
+	}
+	source.Text, c.options.KeepGoing = c.project.ForTree(g), true
+	return c.connect(ctx, source, func(farm *client.Client, sealed *client.Sealed) error {
+		for { // an editor is needed most while the project does not build
+			id, result, err := c.build(ctx, farm, sealed)
 			if err != nil {
 				return err
-			} else if b.project.IsGo || source.Output != nil {
-				return usageErrorf("give the recipe of a CMake or Meson project, with no target")
+			} else if result.Failure == nil {
+				return orInterrupted(ctx, c.write(ctx, farm, result))
 			}
-			source.Text, file = b.project.ForTree(g), cmp.Or(file, filepath.Join(b.project.Dir, "compile_commands.json"))
-			return b.buildCopy(ctx, source, func(store content.Store, outputs []content.Entry) error {
-				here, err := b.project.Copy(ctx, store, g, outputs)
-				if err != nil {
-					return err
+			known := len(g.Broken)
+			for _, failure := range append(result.LaterFailures, result.Failure) {
+				if c.project.IsEdge(failure.Step) && !slices.Contains(g.Broken, failure.Step) {
+					g.Broken = append(g.Broken, failure.Step)
 				}
-				text, compiles, err := here.CompileCommands()
-				if err == nil {
-					kind := client.FileKind{Flag: "compdb", Mode: 0o666, Recognise: project.IsCompileCommands}
-					err = b.disk.WriteFile(ctx, kind, file, text)
-				}
-				if err == nil {
-					b.notef("Wrote %s, with %s.", file, count(int64(compiles), "compile"))
-				}
+			}
+			if slices.Sort(g.Broken); len(g.Broken) == known || c.cancelled != nil {
+				return c.conclude(ctx, farm, id, result)
+			}
+			c.notef("Leaving out the generated headers that need %s.", result.Failure.Step)
+			source.Text = c.project.ForTree(g)
+			if sealed, err = c.seal(ctx, source, client.Seal); err != nil {
 				return err
-			})
-		}),
+			}
+		}
+	})
+}
+
+func (c *compdbCommand) write(ctx context.Context, farm *client.Client, result *client.Result) error {
+	here, err := c.project.Copy(ctx, farm.Store(), goal.Goal{Kind: goal.Headers}, result.Outputs)
+	if err != nil {
+		return err
 	}
-	b.addCopyFlags(command)
-	command.Flags().StringVarP(&file, "output", "o", "", "write to `PATH`, and not into the project")
-	return command
+	text, compiles, err := here.CompileCommands()
+	if err != nil {
+		return err
+	}
+	file := cmp.Or(c.file, filepath.Join(c.project.Dir, "compile_commands.json"))
+	kind := client.FileKind{Flag: "compdb", Mode: 0o666, Recognise: project.IsCompileCommands}
+	if err := os.MkdirAll(filepath.Dir(file), 0o777); err != nil {
+		return err
+	} else if err := c.disk.WriteFile(ctx, kind, file, text); err != nil {
+		return err
+	}
+	c.noteTimings()
+	c.notef("Wrote %s, with %s.", file, count(int64(compiles), "compile"))
+	return nil
 }

@@ -25,7 +25,7 @@ func (b *buildCommand) openSource(text string) (client.Source, error) {
 	source, err := client.ParseSource(text)
 	if b.project = project.Open(source.File); b.project != nil && source.Output != nil &&
 		!strings.Contains(*source.Output, "^") {
-		source.Output, err = new(project.OutputName(*source.Output)), nil
+		b.target, source.Output, err = *source.Output, new(project.OutputName(*source.Output)), nil
 	}
 	return source, err
 }
@@ -41,11 +41,13 @@ func (b *buildCommand) openProject(args []string) (client.Source, error) {
 	return source, err
 }
 
-func (b *buildCommand) forTarget(name string) ([]byte, error) {
-	if name == "" {
-		return nil, usageErrorf("the name of a target is missing after the ^")
+// forTarget returns nil if the recipe serves as it is.
+func (b *buildCommand) forTarget() ([]byte, error) {
+	if b.target == "" || b.project.Has(b.target) {
+		return nil, nil
 	}
-	text, err := b.project.ForTarget(name)
+	b.echoes = b.target != "install"
+	text, err := b.project.ForTarget(b.target)
 	if err != nil {
 		return nil, usageErrorf("%w", err)
 	}
@@ -67,7 +69,7 @@ func (w *watcher) describe(id string, failure *step.Failure) string {
 
 // printWarnings prints those of a project's steps that have run. Trouble with that changes no verdict.
 func (w *watcher) printWarnings(ctx context.Context, farm *client.Client, id string, result *client.Result) {
-	if w.project == nil || result.Progress.Ran == 0 || ctx.Err() != nil {
+	if w.project == nil || result.Progress.Ran == 0 && !w.echoes || ctx.Err() != nil {
 		return
 	}
 	steps, err := farm.Steps(ctx, id)
@@ -75,7 +77,8 @@ func (w *watcher) printWarnings(ctx context.Context, farm *client.Client, id str
 	var readers errgroup.Group
 	readers.SetLimit(16)
 	for i, s := range steps {
-		if s.How != "ran" || s.Entry == nil || s.Entry.Log.Size == 0 || !project.MayWarn(s.Name) {
+		isAsked := w.echoes && project.RunsTarget(s.Name, w.target)
+		if s.How != "ran" && !isAsked || s.Entry == nil || s.Entry.Log.Size == 0 || !project.MayWarn(s.Name) {
 			continue
 		}
 		readers.Go(func() error {
@@ -84,7 +87,9 @@ func (w *watcher) printWarnings(ctx context.Context, farm *client.Client, id str
 				_, err := printed.Write(piece.GetData())
 				return err
 			})
-			warnings[i] = w.project.Warnings(s.Name, safe.Plain(printed.String()))
+			if warnings[i] = strings.TrimRight(safe.Plain(printed.String()), "\n"); !isAsked {
+				warnings[i] = w.project.Warnings(s.Name, warnings[i]+"\n")
+			}
 			return err
 		})
 	}

@@ -104,14 +104,14 @@ func (r *runCommand) run(command *cobra.Command, args []string) error {
 		return err
 	}
 	program := here.Locate(here.File)
-	if info, err := os.Stat(program); here.File == "" || err != nil || !info.Mode().IsRegular() || info.Mode()&0o100 == 0 {
+	if !here.IsProgram() {
 		return usageErrorf("%s is built, but it is no program", *source.Output)
 	}
 	const variable = "LD_LIBRARY_PATH"
 	libraries := strings.Join(append(here.LibraryPath(), filepath.SplitList(os.Getenv(variable))...), ":")
 	if r.gdb {
 		words = []string{"gdb", "-q"}
-		for _, line := range here.DebuggerCommands() {
+		for _, line := range r.project.DebuggerCommands(here) {
 			words = append(words, "-iex", line)
 		}
 		if libraries != "" { // which gdb itself must not load
@@ -134,17 +134,15 @@ func (r *runCommand) run(command *cobra.Command, args []string) error {
 func (r *runCommand) bring(ctx context.Context, source client.Source) (here *project.Copy, err error) {
 	name := *source.Output
 	if r.project != nil && !r.project.IsGo {
-		g := goal.Goal{Kind: goal.Target, Target: name}
+		g := goal.Goal{Kind: goal.Target, Target: r.target}
 		source.Text, source.Output = r.project.ForTree(g), nil
 		err = r.buildCopy(ctx, source, func(store content.Store, outputs []content.Entry) (err error) {
 			here, err = r.project.Copy(ctx, store, g, outputs)
 			return err
 		})
 		return here, err
-	} else if r.project != nil && !r.project.Has(name) {
-		if source.Text, err = r.forTarget(name); err != nil {
-			return nil, err
-		}
+	} else if source.Text, err = r.forTarget(); err != nil {
+		return nil, err
 	}
 	err = r.buildCopy(ctx, source, func(store content.Store, outputs []content.Entry) (err error) {
 		if !outputs[0].Executable {

@@ -7,6 +7,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 
 	"github.com/spf13/cobra"
@@ -79,7 +81,7 @@ could not be built, or none matched.`,
 	return command
 }
 
-func (t *testCommand) readFlags(command *cobra.Command, source client.Source) (err error) {
+func (t *testCommand) readFlags(command *cobra.Command) (err error) {
 	for name, most := range map[string]int{"attempts": mostAttempts, "runs": mostRuns, "shards": mostShards} {
 		if n, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && (n < 1 || n > most) {
 			return usageErrorf("--%s must be from 1 to %d", name, most)
@@ -90,8 +92,8 @@ func (t *testCommand) readFlags(command *cobra.Command, source client.Source) (e
 			return usageErrorf("-R: %w", err)
 		}
 	}
-	if name := source.Output; name != nil && *name != offline.TestsOutput && *name != translate.AllTests {
-		t.choice.Target = *name
+	if t.target != offline.TestsOutput && t.target != translate.AllTests {
+		t.choice.Target = t.target
 	}
 	switch {
 	case t.detach && t.junitFile != "":
@@ -104,6 +106,22 @@ func (t *testCommand) readFlags(command *cobra.Command, source client.Source) (e
 		t.choice.Nonce = content.Sum([]byte(t.options.User + " " + cmp.Or(t.options.Key, rand.Text()))).Hex()[:32]
 	}
 	t.options.KeepGoing, t.choice.OneRound = true, t.detach
+	return t.beginJUnit(command.Context())
+}
+
+// beginJUnit keeps a command that is ended early from leaving the results of an earlier one.
+func (t *testCommand) beginJUnit(ctx context.Context) error {
+	if info, err := os.Lstat(t.junitFile); t.junitFile == "" || err == nil && !info.Mode().IsRegular() {
+		return nil // it may be a stream, which takes one text
+	}
+	unfinished := junit.Run{Name: "quarry test", Verdict: junit.NotBuilt, Why: "the command has not finished"}
+	err := os.MkdirAll(filepath.Dir(t.junitFile), 0o777)
+	if err == nil {
+		err = t.writeJUnit(ctx, new(client.Disk), junit.Join([]junit.Run{unfinished}, nil))
+	}
+	if err != nil {
+		return usageErrorf("%w", err)
+	}
 	return nil
 }
 
@@ -111,7 +129,7 @@ func (t *testCommand) run(command *cobra.Command, args []string) error {
 	ctx := command.Context()
 	source, err := t.openProject(args)
 	if err == nil {
-		err = t.readFlags(command, source)
+		err = t.readFlags(command)
 	}
 	if source.Output = nil; err != nil {
 		return err
@@ -172,10 +190,10 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 		}
 		results, names := plan.Results()
 		if plan.MayLackTests() {
-			t.notef("A program that could not be built may have further tests.")
+			t.notef("A program that could not be built may have tests that match. To run only another's, give %s^PROGRAM.",
+				source.File)
 		}
-		isIncomplete := names == nil || plan.MayLackTests() && t.choice.Pattern == nil
-		return t.report(ctx, farm, results, names, isIncomplete)
+		return t.report(ctx, farm, results, names, names == nil || plan.MayLackTests())
 	})
 }
 
@@ -190,13 +208,13 @@ func (t *testCommand) wasCancelled() bool {
 }
 
 // writeJUnit does nothing without that flag.
-func (t *testCommand) writeJUnit(ctx context.Context, file *junit.File) error {
+func (t *testCommand) writeJUnit(ctx context.Context, disk *client.Disk, file *junit.File) error {
 	if t.junitFile == "" {
 		return nil
 	}
 	text, err := file.Encode()
 	if err == nil {
-		err = t.disk.WriteFile(ctx, client.FileKind{Flag: "--junit", Mode: 0o666, Recognise: junit.Recognise},
+		err = disk.WriteFile(ctx, client.FileKind{Flag: "--junit", Mode: 0o666, Recognise: junit.Recognise},
 			t.junitFile, text)
 	}
 	if err != nil {

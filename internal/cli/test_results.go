@@ -93,15 +93,19 @@ func (t *testCommand) report(
 	isBad := slices.ContainsFunc(results, func(r junit.Run) bool { return r.Verdict != junit.Passed })
 	for _, built := range t.builds {
 		for _, failure := range built.failures {
-			if anyFailure && !strings.HasPrefix(failure.Step, project.TestPrefix) {
-				why := t.project.Localise(safe.Plain(failure.Message))
+			why := t.project.Localise(safe.Plain(failure.Message))
+			if name, isTest := strings.CutPrefix(failure.Step, project.TestPrefix); isTest {
+				if at := slices.IndexFunc(results, func(r junit.Run) bool { return r.Name == name }); at >= 0 {
+					results[at].Why = why
+				}
+			} else if anyFailure {
 				results = append(results, junit.Run{Name: "step " + failure.Step, Verdict: junit.NotBuilt, Why: why})
 			}
 			isBad = isBad || anyFailure
 		}
 	}
 	file := junit.Join(results, names)
-	written, last := t.writeJUnit(ctx, file), t.builds[len(t.builds)-1]
+	written, last := t.writeJUnit(ctx, &t.disk, file), t.builds[len(t.builds)-1]
 	t.reportsDir = "" // each round has written its own
 	if !isBad && len(file.Suites) > 0 {
 		for _, failure := range t.describeFailures(nil) {

@@ -42,6 +42,8 @@ type watcher struct {
 	hearsFailures bool
 	clock         stopwatch
 	project       *project.Project // nil unless the recipe is one of "quarry init"
+	target        string           // of that project, as the user has spelt it
+	echoes        bool             // all that the target's own commands print is shown
 }
 
 func (w *watcher) addFlags(command *cobra.Command) {

@@ -28,6 +28,7 @@ var pathInWord = regexp.MustCompile(`^(-[\w-]+?|-[^=]+=|@)?((?:` + step.DefaultD
 	`)(?:/.*)?)$`)
 
 // CompileCommands returns the text of a compile_commands.json, with every compile of the manifest.
+// It makes the directories of their outputs, so that the commands can run.
 func (c *Copy) CompileCommands() (text []byte, compiles int, _ error) {
 	dir := c.inRoot(c.BuildDir)
 	locate := func(name string) string {
@@ -49,6 +50,9 @@ func (c *Copy) CompileCommands() (text []byte, compiles int, _ error) {
 		words, err := argumentsOf(edge)
 		if err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", edge.Position, err)
+		}
+		if err := os.MkdirAll(path.Join(dir, path.Dir(path.Clean("/"+edge.Name()))), 0o777); err != nil {
+			return nil, 0, err
 		}
 		for i, word := range words {
 			if parts := pathInWord.FindStringSubmatch(word); parts != nil {

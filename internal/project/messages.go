@@ -39,6 +39,16 @@ func MayWarn(stepName string) bool {
 		stepName != "all tests in order"
 }
 
+// RunsTarget reports whether a step has the commands of a target that makes no file.
+func RunsTarget(stepName, target string) bool {
+	return strings.HasSuffix("/"+stepName, "/CMakeFiles/"+target) || stepName == "meson-internal__"+target
+}
+
+// IsEdge reports whether a step runs an edge of the manifest.
+func (p *Project) IsEdge(stepName string) bool {
+	return stepName != "" && stepName != p.generator && MayWarn(stepName)
+}
+
 // Warnings returns what a user should see of the output of a step that has succeeded.
 func (p *Project) Warnings(stepName, printed string) string {
 	if stepName == p.generator {

@@ -126,7 +126,7 @@ func (p *Project) ForTarget(target string) ([]byte, error) {
 		return p.Derive(goal.Goal{}, nil, map[string]string{target: p.Offer(target)}), nil
 	}
 	outputs := map[string]string{OutputName(target): p.Offer(goal.Result)}
-	return p.Derive(goal.Goal{Kind: goal.Target, Target: OutputName(target)}, nil, outputs), nil
+	return p.Derive(goal.Goal{Kind: goal.Target, Target: target}, nil, outputs), nil
 }
 
 // The outputs of ForTree.

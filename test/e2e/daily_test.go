@@ -17,14 +17,14 @@ func TestAnyTargetIsBuiltWithNoEditOfTheRecipe(t *testing.T) {
 		"CMake": {
 			cmake: `add_subdirectory(d)
 				add_custom_target(broken ALL false)
-				add_custom_target(docs sh -c "echo text >manual" USES_TERMINAL)`,
+				add_custom_target(docs sh -c "echo text | tee manual" USES_TERMINAL VERBATIM)`,
 			files: names{"d/CMakeLists.txt": "add_executable(tool EXCLUDE_FROM_ALL ../a.c)"},
 		},
 		"Meson": {
 			meson: `subdir('d')
 				custom_target('broken', output: 'b', command: 'false', build_by_default: true)
 				static_library('tool', 'a.c')
-				run_target('docs', command: ['sh', '-c', 'echo text >manual'])`,
+				run_target('docs', command: ['sh', '-c', 'echo text | tee manual'])`,
 			files: names{"d/meson.build": "executable('tool', '../a.c', build_by_default: false)"},
 		},
 	} {
@@ -36,6 +36,7 @@ func TestAnyTargetIsBuiltWithNoEditOfTheRecipe(t *testing.T) {
 			}
 			equal(t, "results", w.Shell("out/tool 3 || echo $?; cmp out/tool out/d-tool; cat out/docs/manual"), "3\ntext\n")
 			contains(t, "failure", w.BuildFails("step_failed", "p/build.json^tol").Failure.Message, `no target "tol"`)
+			contains(t, "notes", w.Quarry("build", "p/build.json^docs").Expect(t, 0).Stderr, "text\n")
 			equal(t, "the recipe", w.Read("p/build.json"), before)
 		})
 	}
@@ -118,6 +119,7 @@ func TestRunStartsAProgramWithItsLibraries(t *testing.T) {
 			w.Shell("sed -i 's/return 1/return 2/' p/d/inner.c")
 			equal(t, "output after an edit", w.Quarry("run", "p/build.json^main").Expect(t, 7).Stdout, "42 made \n")
 			contains(t, "error", w.Quarry("run", "p/build.json^all").Expect(t, 2).Stderr, "no program")
+			contains(t, "error", w.Quarry("run", "p/build.json^outer").Expect(t, 2).Stderr, "no program")
 			w.Write("p/main.c", "#error broken")
 			equal(t, "output of an old program", w.Quarry("run", "p/build.json^main").Expect(t, 1).Stdout, "")
 		})
@@ -153,13 +155,16 @@ func TestCompileCommandsWorkInTheCheckout(t *testing.T) {
 			var files []string
 			for _, compile := range compiles {
 				files = append(files, strings.TrimPrefix(compile.File, w.Path("p")))
-				check := exec.Command(compile.Arguments[0], append(compile.Arguments[1:], "-fsyntax-only", "-MF", "/dev/null")...)
+				check := exec.Command(compile.Arguments[0], compile.Arguments[1:]...)
 				check.Dir = compile.Directory
 				if printed, err := check.CombinedOutput(); err != nil || !slices.Contains(compile.Arguments, compile.File) {
 					t.Errorf("%q: %v\n%s", compile.Arguments, err, printed)
 				}
 			}
 			equal(t, "files", strings.Join(slices.Sorted(slices.Values(files)), " "), "/a.c /d/inner.c /main.c /outer.c")
+			w.Shell("rm p/compile_commands.json; sed -i 's/cp\\b/false/' p/[Cm][Me][as]*") // the header fails
+			w.Quarry("compdb", "p/build.json").Expect(t, 0)
+			contains(t, "the file", w.Read("p/compile_commands.json"), "outer.c")
 		})
 	}
 }
@@ -255,4 +260,16 @@ func TestTheManualsJobForCIRunsAndCanBeRetried(t *testing.T) {
 	equal(t, "the retried job's build", w.Read("results/build.json"), first)
 	w.Shell(`test -x results/install/usr/local/bin/primes; grep -q testcase results/junit.xml
 		test -z "$(git -C p status --porcelain)"`)
+}
+
+func TestATargetsPathIsNotTakenForAnothersName(t *testing.T) {
+	w := suiteCase{cmake: `add_executable(d-app b.c)
+		set_target_properties(app PROPERTIES RUNTIME_OUTPUT_DIRECTORY d)`,
+		files: names{"b.c": "int main(void) { return 5; }"}, prepare: "rm build.json",
+	}.write(t)
+	w.Quarry("init", "-C", "p", "d-app").Expect(t, 0)
+	w.Quarry("run", "p/build.json^d/app").Expect(t, 0)
+	w.Quarry("run", "p/build.json^d-app").Expect(t, 5)
+	w.Build("p/build.json^d/app", "-o", "out")
+	w.Shell("out/d-app")
 }

@@ -81,11 +81,32 @@ func TestAChosenTestBuildsNothingElse(t *testing.T) {
 	w := suiteCase{cmake: `add_library(l SHARED a.c)
 		add_executable(hidden EXCLUDE_FROM_ALL a.c)
 		target_link_libraries(hidden l)
-		add_executable(slow a.c)
-		add_custom_command(OUTPUT never.o COMMAND sleep 1000)
-		target_sources(slow PRIVATE never.o)
-		add_test(NAME a COMMAND hidden)`}.write(t)
-	expectTests(t, w, 0, "a", "-R", "a")
+		add_executable(other a.c)
+		add_test(NAME a COMMAND hidden)
+		add_test(NAME b COMMAND other)`}.write(t)
+	for _, line := range w.Steps(expectTests(t, w, 0, "a", "-R", "a").ID) {
+		if strings.Contains(line.Name, "other") || strings.Contains(line.Name, "app") {
+			t.Errorf("the build has the step %s", line.Name)
+		}
+	}
+}
+
+func TestAPatternMatchesEachTestOfOneName(t *testing.T) {
+	w := suiteCase{meson: "test('twin', app)\ntest('twin', app, args: '1')\ntest('twin', app, args: '0')"}.write(t)
+	expectTests(t, w, 1, "twin twin (2):failure twin (3)", "-R", "^twin$")
+}
+
+func TestATestFailsForItsFixturesButNotForThoseThatItFollows(t *testing.T) {
+	w := suiteCase{cmake: `add_test(bad app 1)
+		add_test(after app)
+		add_test(use app)
+		add_test(clean app 1)
+		set_tests_properties(after PROPERTIES DEPENDS bad)
+		set_tests_properties(use PROPERTIES FIXTURES_REQUIRED f)
+		set_tests_properties(clean PROPERTIES FIXTURES_CLEANUP f)`}.write(t)
+	expectTests(t, w, 0, "after", "-R", "after")
+	expectTests(t, w, 1, "use:failure", "-R", "use")
+	contains(t, "the JUnit file", w.Read("junit.xml"), "clean (Failed)")
 }
 
 // Each test passes without the file, and fails with it, or the reverse.
@@ -105,6 +126,10 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 		"a by-product beside a broken command": {
 			cmake:  undeclared + "add_custom_target(broken ALL false)\n",
 			script: "cat side.c", want: "a",
+		},
+		"one that is replaced": {
+			cmake:  "file(WRITE ${CMAKE_BINARY_DIR}/f old)\nadd_custom_target(e ALL cp ../project/script f)\n",
+			script: "grep -x old f", want: "a:failure", code: 1,
 		},
 		"a broken command's": {
 			cmake:  brokenCMake + "add_custom_command(TARGET user POST_BUILD COMMAND touch side.c)\n",
@@ -170,10 +195,11 @@ int main(int c, char **v) {
 
 func TestAGoogleTestProgramIsSplitIntoShards(t *testing.T) {
 	w := suiteCase{
-		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\nadd_test(NAME plain COMMAND app)",
+		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\nadd_test(NAME plain COMMAND app)\n" +
+			"add_test(NAME must COMMAND g)\nset_tests_properties(must PROPERTIES WILL_FAIL ON)",
 		files: names{"g.c": fakeGoogleTest},
 	}.write(t)
-	expectTests(t, w, 1, "g (shard 1) g (shard 2) g (shard 3):failure plain (shard 1)", "--shards", "3")
+	expectTests(t, w, 1, "g (shard 1) g (shard 2) g (shard 3):failure must plain (shard 1)", "--shards", "3")
 }
 
 func TestTestsThatAProgramListsAreChosen(t *testing.T) {
@@ -182,10 +208,11 @@ func TestTestsThatAProgramListsAreChosen(t *testing.T) {
 			"gtest_discover_tests(user)\ngtest_discover_tests(g)",
 		files: names{"g.c": fakeGoogleTest, "broken.c": "#error broken"},
 	}.write(t)
-	expectTests(t, w, 0, "S.a S.b", "-R", `S\.[ab]`)
+	expectTests(t, w, 0, "S.a S.b", "p/build.json^g", "-R", `S\.[ab]`)
 	expectTests(t, w, 1, "S.a S.b S.c:failure", "p/build.json^g")
-	_, verdicts := runTests(t, w, 1, "-R", "^[^S]|a")
-	equal(t, "verdicts", verdicts, "S.a user_NOT_BUILT:error")
+	expectTests(t, w, 1, "S.a step CMakeFiles/broken.dir/broken.c.o:error", "-R", `S\.a`) // which user may have too
+	w.Shell("sed -i '/discover_tests(user)/d' p/CMakeLists.txt")
+	expectTests(t, w, 0, "S.a", "-R", `S\.a`)
 }
 
 func TestTestsOfAProjectThatDoesNotConfigureLeaveAFailure(t *testing.T) {
@@ -205,4 +232,38 @@ func TestGoProjectsAreRunAndTested(t *testing.T) {
 	expectTests(t, w, 0, "TestGood", "-R", "Good")
 	expectTests(t, w, 1, "TestBad:failure TestGood")
 	expectTests(t, w, 1, "step no tests:error", "-R", "absent")
+}
+
+func TestATestThatItsProgramListsRunsOnce(t *testing.T) {
+	for _, mode := range []string{"POST_BUILD", "PRE_TEST"} {
+		t.Run(mode, func(t *testing.T) {
+			w := suiteCase{
+				cmake: "include(GoogleTest)\nforeach(p g h)\nadd_executable(${p} g.c)\n" +
+					"gtest_discover_tests(${p} TEST_PREFIX ${p} DISCOVERY_MODE " + mode + ")\nendforeach()",
+				files: names{"g.c": fakeGoogleTest},
+			}.write(t)
+			built := expectTests(t, w, 0, "gS.a", "-R", "gS.a")
+			if log := w.Quarry("logs", built.ID, "test gS.a").Expect(t, 0).Stdout; strings.Contains(log, "ran again") {
+				t.Error(log)
+			}
+		})
+	}
+}
+
+func TestATestOnTrialMayWriteInTmp(t *testing.T) {
+	w := suiteCase{
+		cmake: "add_test(NAME a COMMAND sh ../project/script)",
+		files: names{"script": "stat ../project/a.c ../project/CMakeLists.txt && touch /tmp/f"},
+	}.write(t)
+	built := expectTests(t, w, 0, "a")
+	contains(t, "the log", w.Quarry("logs", built.ID, "test a").Expect(t, 0).Stdout, "ran again")
+}
+
+func TestAnUnfinishedCommandLeavesNoEarlierResults(t *testing.T) {
+	w := suiteCase{cmake: "add_test(NAME a COMMAND app)"}.write(t)
+	w.Quarry("test", "p/build.json", "--junit", "new/junit.xml").Expect(t, 0)
+	w.With("absent.json").Quarry("test", "p/build.json", "--junit", "new/junit.xml").Expect(t, 2)
+	contains(t, "the JUnit file", w.Read("new/junit.xml"), "has not finished")
+	w.Quarry("test", "p/build.json", "--junit", "p/a.c").Expect(t, 2)
+	contains(t, "a source", w.Read("p/a.c"), "main")
 }

@@ -45,7 +45,7 @@ func (x *Translation) chooseTargets() (err error) {
 	return nil
 }
 
-// chooseTarget takes the OutputName of a path in the manifest, or Meson's name for a target.
+// chooseTarget takes a path in the manifest, or else its OutputName, or else Meson's name for a target.
 func (x *Translation) chooseTarget(name string) error {
 	found, names := map[*manifest.Node]bool{}, []string{}
 	for _, node := range x.Graph.Nodes {
@@ -55,7 +55,7 @@ func (x *Translation) chooseTarget(name string) error {
 			found[node] = true
 		}
 	}
-	if node := x.Graph.Nodes[name]; found[node] {
+	if node := x.Graph.Node(name); node != nil && node.Producer != nil {
 		found = map[*manifest.Node]bool{node: true}
 	} else if len(found) == 0 {
 		for _, file := range suite.MesonTargetFiles(x.Dir, name) {
@@ -98,7 +98,7 @@ func (x *Translation) isGoal(edge *manifest.Edge) bool {
 func (x *Translation) narrowToHeaders() error {
 	x.targets = nil
 	for _, u := range x.units {
-		if x.makesHeaders(u) {
+		if x.makesHeaders(u) && (len(x.goal.Broken) == 0 || !x.followsBroken(u.ancestors())) {
 			x.targets = append(x.targets, u.edges[len(u.edges)-1].AllOutputs()...)
 		}
 	}
@@ -124,7 +124,8 @@ func (x *Translation) targetFile() *manifest.Node {
 		// It may have other targets as inputs that only order it.
 		files = manifest.Files(edge.Inputs)
 	}
-	if len(files) != 1 || files[0].Producer == nil || x.targets[0].Path == "all" {
+	if len(files) != 1 || files[0].Producer == nil || x.targets[0].Path == "all" ||
+		files[0].Producer.Rule == "CLEAN" || files[0].Producer.Rule == "HELP" {
 		return nil
 	} else if dir, name := path.Split(files[0].Path); path.Base(dir) == "CMakeFiles" ||
 		strings.HasPrefix(name, "meson-internal__") {
@@ -192,6 +193,7 @@ func (x *Translation) graph() *goal.Graph {
 	for _, u := range x.units {
 		edge := &g.Edges[u.index]
 		edge.Files, edge.Waits = slices.Concat(x.unitFiles(u), x.plan.Edges[u.index].Others), min(len(u.waits), 1)
+		edge.Lists = !u.together && listsTests(u.edges[0])
 	}
 	return g
 }

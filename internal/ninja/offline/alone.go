@@ -6,9 +6,11 @@ package offline
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/big"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,11 +47,11 @@ type Alone struct {
 
 // Listed is a test, as a client needs to know it.
 type Listed struct {
-	Name  string
-	Names []string `json:",omitempty"` // see suite.Test
+	Name, Declared string
+	Names          []string `json:",omitempty"` // see suite.Test
 	// Builds says that it may start a build tool, which can ask for any edge.
 	Builds bool `json:",omitempty"`
-	// Program is the one that it runs, unless its command chooses among GoogleTest's tests.
+	// Program is the one that it runs, unless it cannot be split into shards.
 	Program string `json:",omitempty"`
 }
 
@@ -112,8 +114,10 @@ func (a *Alone) write(tests []suite.Test, surroundings testRun) (err error) {
 	list, dir := make([]Listed, len(tests)), filepath.Join(PartsDir, runsDir)
 	err = os.MkdirAll(dir, 0o755)
 	for i, test := range tests {
-		list[i] = Listed{Name: test.Name, Names: test.Names, Builds: test.IsOwnTarget || signsOf(test).Builds}
-		if len(test.Command) > 0 && !strings.Contains(strings.Join(test.Command, " "), "--gtest_filter") {
+		list[i] = Listed{Name: test.Name, Declared: cmp.Or(test.Declared, test.Name), Names: test.Names}
+		list[i].Builds = test.IsOwnTarget || signsOf(test).Builds
+		if len(test.Command) > 0 && !test.IsJudgedWhole &&
+			!strings.Contains(strings.Join(test.Command, " "), "--gtest_filter") {
 			list[i].Program = test.Command[0]
 		}
 		if !a.Pretends {
@@ -146,16 +150,21 @@ func runAlone(key string) error {
 			}
 		}
 	}
-	before, err := t.try(testRun.runTest)
+	before, err := t.try(func(t testRun) error {
+		err := t.runTest()
+		if _, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+			if report, _ := os.ReadFile(part(JUnitPath)); t.Test.FailsOnlyForOthers(report) {
+				return nil
+			}
+		}
+		return err
+	})
 	return errors.Join(err, writeLooks(before))
 }
 
 func writeLooks(before survey) error {
 	accesses, known := tracer.Recall()
-	// CTest reads the scripts of all tests, and then this file, before it starts any.
-	accesses = accesses[1+slices.IndexFunc(accesses, func(access tracer.Access) bool {
-		return strings.HasSuffix(access.Path, "/Testing/Temporary/CTestCostData.txt")
-	}):]
+	accesses = accesses[1+slices.IndexFunc(accesses, endsListing):]
 	asked, made, listed := map[Path]bool{}, map[Path]bool{}, map[Path]bool{}
 	for _, access := range accesses {
 		if path := resolve(access); step.Within(string(path), step.DefaultDir) {

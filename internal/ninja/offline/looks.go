@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
@@ -21,6 +22,9 @@ type looks struct {
 	statted, opened map[Path]bool
 	programs        map[string]bool // by their last names
 	newlyOpened     []Path          // by the last update
+
+	// byCTest has those of statted that came before CTest started a test.
+	byCTest map[Path]bool
 
 	own []Path // the programs that are not the system's
 	// probed has what was first asked about while one of those ran for a check of CMake's or Meson's, such as try_run.
@@ -41,6 +45,9 @@ func (l *looks) update() {
 	ownRuns := false
 	l.newlyOpened = nil
 	for _, access := range accesses[l.count:] {
+		if l.byCTest == nil && endsListing(access) {
+			l.byCTest = maps.Clone(l.statted)
+		}
 		switch {
 		case access.Kind == tracer.Remove:
 			ownRuns = false
@@ -61,6 +68,20 @@ func (l *looks) update() {
 		}
 	}
 	l.count = len(accesses)
+}
+
+// endsListing knows the file that CTest reads after the scripts of all tests, and before it starts any.
+func endsListing(access tracer.Access) bool {
+	return strings.HasSuffix(access.Path, "/Testing/Temporary/CTestCostData.txt")
+}
+
+// isListings reports whether CTest has asked about a script or a program, to learn which tests there are.
+func (l *looks) isListings(path Path) bool {
+	if !l.byCTest[path] {
+		return false
+	}
+	info, err := peek(path)
+	return filepath.Ext(string(path)) == ".cmake" || err == nil && info.Mode().IsRegular() && info.Mode()&0o100 != 0
 }
 
 // maySeeTime reports whether the step may have learnt the time of a path.

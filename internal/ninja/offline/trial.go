@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A trial runs one command as often as that takes. Afterwards the tree is as its last attempt has left it.
@@ -75,6 +77,7 @@ func (t *trial) mayHaveCompared() bool {
 		switch name := string(path); {
 		case !t.isLevel(path) || t.start[path].kind.IsDir() && (passed[path] || !t.isSource(path)):
 		case t.isUndated && (toolsOwn.MatchString(name) || t.looks.programs[filepath.Base(name)]):
+		case t.isUndated && step.Within(name, t.dir) && t.looks.isListings(path):
 		case t.isUndated && filepath.Ext(name) == ".py" && t.looks.opened[path]:
 			modules++
 		default:

@@ -129,7 +129,7 @@ func (t *trial) undo() (err error) {
 			if info, _ := peek(dir); info != nil && info.IsDir() && info.Mode()&0o700 != 0o700 { // nil says that it is gone
 				err = errors.Join(err, os.Chmod(string(dir), 0o755))
 			}
-			dirs[dir] = r.before[dir].kind.IsDir()
+			dirs[dir] = r.before[dir].kind.IsDir() && dir != temp // which need not be the step's own
 		}
 	}
 	for _, path := range paths {

@@ -3,6 +3,7 @@ package suite
 import (
 	"bytes"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -174,19 +175,23 @@ func ofCTest(whole []string) ([]Test, error) {
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
 	paths, fixtures, servers := map[string][]string{}, map[string][]string{}, map[string][]string{}
-	hasHook := hasLastHook()
+	hasHook, isFixture := hasLastHook(), map[string]bool{}
 	for place, listed := range listing.Tests {
 		test, own, disabled := Test{Name: listed.Name, Command: listed.Command, Tidies: hasHook}, needs[listed.Name], false
 		words := slices.Clone(listed.Command)
+		test.Declared = listed.Name
 		for _, property := range listed.Properties {
 			switch property.Name {
 			case "DISABLED":
 				disabled = property.Value == true
 			case "FIXTURES_SETUP", "FIXTURES_CLEANUP":
 				test.Tidies = test.Tidies || property.Name == "FIXTURES_CLEANUP"
+				isFixture[test.Name] = true
 				for _, fixture := range textsOf(property.Value) {
 					servers[fixture] = append(servers[fixture], test.Name)
 				}
+			case "WILL_FAIL", "PASS_REGULAR_EXPRESSION":
+				test.IsJudgedWhole = true
 			case "FIXTURES_REQUIRED":
 				fixtures[test.Name] = textsOf(property.Value)
 			case "REQUIRED_FILES", "ENVIRONMENT":
@@ -210,6 +215,9 @@ func ofCTest(whole []string) ([]Test, error) {
 		for open := []string{name}; len(open) > 0; open = open[1:] {
 			if next := open[0]; !seen[next] {
 				seen[next], test.Names, open = true, append(test.Names, paths[next]...), append(open, needs[next]...)
+				if next != name && !isFixture[next] {
+					test.Follows = append(test.Follows, next)
+				}
 				for _, fixture := range fixtures[next] {
 					open = append(open, servers[fixture]...)
 				}
@@ -248,4 +256,25 @@ func (l ctestListing) selecting(name string, needs map[string][]string) []string
 		}
 	}
 	return []string{"-I", strings.Join(numbers, ",")}
+}
+
+// FailsOnlyForOthers reads the report of a run that has failed. It reports whether the test itself has passed, and so
+// have its fixtures.
+func (t Test) FailsOnlyForOthers(report []byte) bool {
+	var parsed struct {
+		Cases []struct {
+			Name   string `xml:"name,attr"`
+			Status string `xml:"status,attr"`
+		} `xml:"testcase"`
+	}
+	hasPassed, otherFailed := false, false
+	_ = xml.Unmarshal(report, &parsed) // then it has not passed
+	for _, c := range parsed.Cases {
+		if c.Status == "run" {
+			hasPassed = hasPassed || c.Name == t.Declared
+		} else if otherFailed = true; !slices.Contains(t.Follows, c.Name) {
+			return false
+		}
+	}
+	return hasPassed && otherFailed
 }

@@ -37,6 +37,7 @@ func OfMeson(dir string) (tests []Test, _ error) {
 			Name, Dir        string
 			Command, Depends []string
 			Record           []byte
+			ShouldFail       bool
 		}
 	}
 	text, err := os.ReadFile(filepath.Join(dir, MesonListing))
@@ -60,8 +61,8 @@ func OfMeson(dir string) (tests []Test, _ error) {
 			name = fmt.Sprintf("%s (%d)", test.Name, n)
 		}
 		taken[name], tests = true, append(tests, Test{
-			Names: names,
-			Name:  name, Command: test.Command, Dir: test.Dir, Meson: &MesonTest{split.Program, test.Record, split.Setup},
+			Names: names, Declared: test.Name, IsJudgedWhole: test.ShouldFail,
+			Name: name, Command: test.Command, Dir: test.Dir, Meson: &MesonTest{split.Program, test.Record, split.Setup},
 		})
 	}
 	return tests, nil

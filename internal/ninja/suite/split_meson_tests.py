@@ -91,7 +91,8 @@ def describe(test):
     depends, fields['depends'] = sorted(fields['depends']), []  # they are built, and come in any order
     fields['workdir'] = fields['workdir'] or directory
     return dict(Name=fields['name'], Command=fields['fname'] + fields['cmd_args'], Dir=fields['workdir'],
-                Depends=depends, Record=base64.b64encode(dumps([test])).decode())
+                Depends=depends, ShouldFail=bool(fields.get('should_fail') or fields.get('expected_fail')),
+                Record=base64.b64encode(dumps([test])).decode())
 
 
 directory = sys.argv[1]

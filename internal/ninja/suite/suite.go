@@ -14,6 +14,12 @@ const ReportFile = "junit.xml"
 // A Test is all that its step is told. It has one of CTest, Meson and IsOwnTarget.
 type Test struct {
 	Name string
+	// Declared is the project's name for it, which several may share.
+	Declared string `json:",omitempty"`
+	// Follows has the tests that run before it only for their order, and whose failures are their own.
+	Follows []string `json:",omitempty"`
+	// IsJudgedWhole says that its verdict is not the sum of its parts, as when it must fail.
+	IsJudgedWhole bool `json:",omitempty"`
 	// CTest has the call of ctest that runs the test, with those that it depends on. Only Whole gives it several.
 	CTest [][]string `json:",omitempty"`
 	Meson *MesonTest `json:",omitempty"`

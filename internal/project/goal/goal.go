@@ -87,6 +87,8 @@ type Edge struct {
 	Files []string `json:",omitempty"` // absolute: the declared outputs
 	// Custom says that it may write other files too.
 	Custom bool `json:",omitempty"`
+	// Lists says that it is a link, after which the program only writes down its tests.
+	Lists bool `json:",omitempty"`
 	// Layer and Encore are outputs of the recipe.
 	Layer, Encore string `json:",omitempty"`
 }

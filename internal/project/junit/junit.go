@@ -3,6 +3,7 @@ package junit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -130,16 +131,22 @@ func Join(runs []Run, names []string) *File {
 
 func (r Run) suite(cases []Case) Suite {
 	for i := range cases {
-		cases[i].Name += r.Suffix
+		c := &cases[i]
+		isDisabled := slices.Contains(c.Attributes, xml.Attr{Name: xml.Name{Local: "status"}, Value: "notrun"})
+		if c.Name += r.Suffix; isDisabled && c.Verdict() == Passed { // as GoogleTest says it
+			c.add("skipped", "disabled")
+		}
 	}
 	hasFailed := func(c Case) bool { return c.Verdict() == Failed }
 	if r.Verdict != Passed && !slices.ContainsFunc(cases, hasFailed) {
-		cases = slices.DeleteFunc(cases, func(c Case) bool { return c.Name == r.Name })
+		if len(cases) == 1 { // the test itself, which may have been skipped, or have a fixture that failed
+			cases = nil
+		}
 		own := Case{Name: r.Name}
 		if r.Verdict == NotBuilt {
 			own.add("error", r.Why)
 		} else {
-			own.add("failure", "Its step has failed, perhaps for a fixture or a test that it depends on.")
+			own.add("failure", cmp.Or(r.Why, "its step has failed"))
 		}
 		cases = append(cases, own)
 	}

@@ -18,16 +18,19 @@ import (
 
 type graph struct {
 	goal.Graph
-	maker       map[string]int   // by file
-	fillers     map[string][]int // by directory: the edges with a file in it, or below
-	all, custom *big.Int
+	maker                map[string]int   // by file
+	fillers              map[string][]int // by directory: the edges with a file in it, or below
+	all, custom, listing *big.Int
 }
 
 func newGraph(g goal.Graph) *graph {
-	indexed := &graph{g, map[string]int{}, map[string][]int{}, new(big.Int), new(big.Int)}
+	indexed := &graph{g, map[string]int{}, map[string][]int{}, new(big.Int), new(big.Int), new(big.Int)}
 	for i, edge := range g.Edges {
 		if indexed.all.SetBit(indexed.all, i, 1); edge.Custom {
 			indexed.custom.SetBit(indexed.custom, i, 1)
+		}
+		if edge.Lists {
+			indexed.listing.SetBit(indexed.listing, i, 1)
 		}
 		for _, file := range edge.Files {
 			indexed.maker[file] = i
@@ -63,7 +66,7 @@ func (g *graph) makers(files []string) *big.Int {
 func (g *graph) filesCalled(target string) (files []string) {
 	for file := range g.maker {
 		relative, _ := filepath.Rel(g.BuildDir, file) // both are absolute
-		if path.Base(file) == target || project.OutputName(relative) == target {
+		if relative == target || path.Base(file) == target || project.OutputName(relative) == target {
 			files = append(files, file)
 		}
 	}

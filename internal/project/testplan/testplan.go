@@ -154,11 +154,11 @@ func (p *Plan) wanted(t *test) *big.Int {
 		return p.graph.all
 	}
 	edges := union(p.required(t), p.toList())
-	// Unlike a compile or a link, a custom edge can change any file. So the verdict on a whole suite waits for those.
-	if t.mayWant || p.choice.Pattern == nil && p.choice.Target == "" {
+	if t.mayWant {
 		return union(edges, p.graph.custom)
 	}
-	return edges
+	// Unlike a compile or a link, a custom edge can change any file that is there, which no look would show.
+	return union(edges, without(p.graph.custom, p.graph.listing))
 }
 
 func (p *Plan) nextTests() *Round {
@@ -243,12 +243,17 @@ func (p *Plan) choose(list []offline.Listed) {
 	p.names = []string{}
 	isTarget := func(file string) bool { return slices.Contains(p.targetFiles, file) }
 	for _, listed := range list {
-		p.names = append(p.names, listed.Name)
-		if (p.choice.Pattern == nil || p.choice.Pattern.MatchString(listed.Name)) &&
+		p.names = append(p.names, listed.Declared)
+		if p.matches(listed) &&
 			(p.choice.Target == "" || slices.ContainsFunc(listed.Names, isTarget)) {
 			p.tests = append(p.tests, &test{Listed: listed})
 		}
 	}
+}
+
+func (p *Plan) matches(t offline.Listed) bool {
+	pattern := p.choice.Pattern
+	return pattern == nil || pattern.MatchString(t.Name) || pattern.MatchString(t.Declared)
 }
 
 func (p *Plan) judge(o Outcome) (void []string) {
@@ -267,7 +272,7 @@ func (p *Plan) judge(o Outcome) (void []string) {
 				results = append(results, junit.Run{Name: r.name, Verdict: junit.NotBuilt, Why: "a step before it has failed"})
 				continue
 			} else if s.Failed || s.JUnit != nil || r.shard == 0 { // or else the program has no shards
-				results = append(results, ResultOf(t.Name, r.name, s))
+				results = append(results, ResultOf(t.Declared, r.name, s))
 			}
 			if t.given.Cmp(everything) != 0 {
 				m := p.graph.missed(s.looks(), t.Names, t.given)
@@ -308,7 +313,21 @@ func (p *Plan) Results() (results []junit.Run, names []string) {
 	return results, p.names
 }
 
-// MayLackTests reports whether a broken edge may have kept tests from being listed.
+// MayLackTests reports whether a broken edge may have kept chosen tests from being listed. The modules that list tests
+// put one with NOT_BUILT in its name in their place.
 func (p *Plan) MayLackTests() bool {
-	return p.graph != nil && p.names != nil && meet(p.toList(), p.graph.blocked(p.broken, true))
+	if p.graph == nil || p.names == nil {
+		return false
+	}
+	lacking := new(big.Int).And(p.toList(), p.graph.blocked(p.broken, true))
+	if lacking.Sign() == 0 || p.choice.Pattern == nil {
+		return lacking.Sign() != 0
+	}
+	for i, edge := range p.graph.Edges {
+		isScript := func(file string) bool { return strings.HasSuffix(file, ".cmake") }
+		if lacking.Bit(i) == 1 && slices.ContainsFunc(edge.Files, isScript) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.names, func(name string) bool { return strings.Contains(name, "_NOT_BUILT") })
 }
