@@ -24,6 +24,17 @@ The first runs with stand-ins on separate machines had five and ten schedulers o
 
 A third is about the part of the cells and their builders' streams in those profiles. Voters are the first to get cells, so with three voters a commit waits for no evaluator. A scheduler keeps its job when another returns, or every fault would move the cells twice. In a group of three the leader hosts all cells, as it does the only one, since a busy leader evaluates nothing anyway. An admin who fixes the number of cells still has them dealt out to all three.
 
+## What it gave
+
+Ten schedulers, with the same seed and durations × 0.1. These are single runs on machines whose hosts took up to a quarter of their time. The second also has the changes below, [the later window](overload.md#the-window-closed-too-readily), and builds in runs.
+
+| builds a second | added p50; p99, before | after |
+| --- | --- | --- |
+| 10 | 0.98; 2.62 s | 0.42; 1.43 s |
+| 15 | 2.9; 9.8 s | 1.03; 2.34 s |
+
+The profiles of that run showed why collecting was so dear. A scheduler of a large farm [lets its heap grow further](leaders-memory.md#stalls), but it judged the farm's size by the builders that called it. None calls one that neither votes nor hosts a cell. So just the evaluators collected at the pace of a laptop: an idle one had run 27 collections to the leader's 10, for 40% of the garbage, and marking was a quarter of its CPU. The size now comes from the ledger.
+
 ## A host learnt of commits late
 
 The leader held back the message that only says what is committed, since the next append says that too. That was right while the one cell was on the leader. But a cell on a follower answers once its own copy has applied the result, and takes a want once its copy is as far as the owner's. So each hop waited for the next fact: 5 ms under load, and up to a heartbeat of 100 ms in a lull. If the news came with new entries, it then waited for their sync as well.

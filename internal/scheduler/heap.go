@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"runtime"
@@ -11,6 +12,9 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/quarrylabs/quarry/internal/beat"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
 )
 
 const (
@@ -48,8 +52,18 @@ const garbageBytes, largeHeapBytes = 384 << 20, 1 << 30
 // Garbage comes with the farm's steps, and a large farm's schedulers have machines of their own.
 const largeFarm, garbagePerBuilder = 200, 5 << 20
 
-// farmSize counts the calls that builders keep open at this process.
+// farmSize counts the builders that are up.
 var farmSize atomic.Int64
+
+// watchFarmSize goes by the ledger, since no builder calls a scheduler that neither votes nor hosts a cell.
+func watchFarmSize(ctx context.Context, ledger *state.State) {
+	for due := beat.After(time.Second); ; due = beat.After(time.Second) {
+		if _, err := receive(ctx, due); err != nil {
+			return
+		}
+		farmSize.Store(int64(ledger.BuildersUp()))
+	}
+}
 
 func isLargeFarm() bool { return farmSize.Load() >= largeFarm }
 

@@ -177,6 +177,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { return s.ledger.Run(leading) })
 	group.Go(func() error { s.enforceRevocations(ctx); return nil })
 	group.Go(func() error { s.driveShard(ctx); return nil })
+	group.Go(func() error { watchFarmSize(ctx, s.ledger.State()); return nil })
 	group.Go(func() error { s.rehearse(ctx); return nil })
 	group.Go(func() error { s.stampAhead(ctx); return nil })
 	group.Go(func() error { return s.watchCaches(ctx) })

@@ -78,7 +78,6 @@ type calls struct{ all, relayed int }
 func (c *builderCalls) add(builder string, relayed bool, change int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	farmSize.Add(int64(change))
 	open := c.open[builder]
 	if open.all += change; relayed {
 		open.relayed += change

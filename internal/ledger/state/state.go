@@ -208,6 +208,18 @@ func (s *State) Builders() []*wire.BuilderSeen {
 	return sortedValues(s.builders)
 }
 
+// BuildersUp counts those of Builders that are up.
+func (s *State) BuildersUp() (up int) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, seen := range s.builders {
+		if seen.GetUp() {
+			up++
+		}
+	}
+	return up
+}
+
 // Builder returns the last that was recorded of a builder, or nil.
 func (s *State) Builder(name string) *wire.BuilderSeen {
 	s.mu.RLock()
