@@ -30,9 +30,9 @@ const (
 	cutPatience = 3 * time.Second
 	// A scheduler that has lost a cell gets none for a time, which doubles while it loses more.
 	shortestBar, longestBar = 15 * time.Second, 8 * time.Minute
-	// rehostInterval is the least time between two moves that only even out the schedulers, so that the
-	// builders of one cell are back before the next moves.
-	rehostInterval = 5 * time.Second
+	// rehostInterval is the least time between two moves that only even out the schedulers. It is short, since
+	// a leader that starts before its followers have caught up takes all cells.
+	rehostInterval = time.Second
 	// largeGroup is the fewest schedulers that leave two for each job, beside the leader.
 	largeGroup, fewestHosts = 5, 2
 	// In such a group one scheduler in hostsPart hosts cells, which is about their part of all the work.
