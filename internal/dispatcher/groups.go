@@ -20,6 +20,10 @@ type group struct {
 	tasks   []*task // by place
 	order   []uint8 // all places, the longest remaining path first
 	heirs   []groupHeir
+	// The latest heir's claims, and their places. Later heirs mostly need the same but for the first few, so all share
+	// one list, which then stays in the processor's cache.
+	claims  []claim
+	claimed step.Mask
 }
 
 type groupHeir struct {
@@ -84,7 +88,7 @@ func (t *task) leaveGroups() {
 		}
 		if m.members, m.tasks[m.place] = m.members&^(1<<m.place), nil; m.members == 0 {
 			delete(m.pool.Work.groups, m.source)
-			m.source, m.tasks, m.heirs = nil, nil, nil // its heirs keep it until they end
+			m.source, m.tasks, m.heirs, m.claims = nil, nil, nil, nil // its heirs keep it until they end
 		}
 	}
 	t.groups = nil
@@ -171,6 +175,7 @@ func (bd *board) enrol(b *build, source *step.Group, place int) {
 	}
 	if g.pool == t.pool && !g.members.Has(place) {
 		g.members, g.tasks[place], t.groups = g.members|1<<place, t, append(t.groups, membership{g, place})
+		g.claims, g.claimed = nil, 0 // they may be on an earlier task in that place
 	}
 }
 
@@ -193,12 +198,12 @@ func newGroup(source *step.Group, p *pool) *group {
 
 // inherit does what addWaiter would for some members. It returns those for which that was all there was to do.
 func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
-	var claims []claim
-	onlyPool, inLine := len(g.pool.Platform.Pools) == 1, 0
+	var inLine step.Mask
+	onlyPool := len(g.pool.Platform.Pools) == 1
 	for place := range members.Places { // in a loop of its own, so that the processor overlaps the cache misses
 		t := g.tasks[place]
 		members &^= step.Mask(count(t.needed == 0 || t.failed > 0 || t.roams && !onlyPool)) << place
-		inLine += count(t.state == queued)
+		inLine |= step.Mask(count(t.state == queued)) << place
 	}
 	for _, place := range g.order {
 		if !members.Has(int(place)) {
@@ -209,18 +214,38 @@ func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
 			bd.offerOwner(t, b)
 			b.running++
 			b.noteStarted(t)
-		} else if b.inLine.waiting++; t.state == queued {
-			claims = append(slices.Grow(claims, inLine-len(claims)), claim{Step: t, Remaining: g.source.Wants[place].Remaining})
+		} else {
+			b.inLine.waiting++
 		}
 		t.countWaiter(b, 1)
 	}
 	if members != 0 {
 		g.heirs, b.groups = append(g.heirs, groupHeir{b, members}), append(b.groups, g)
 	}
-	if claims != nil {
-		b.shareIn(g.pool).Add(claims)
+	if inLine &= members; inLine != 0 {
+		b.shareIn(g.pool).Add(g.claimsOn(inLine))
 	}
 	return members
+}
+
+// claimsOn returns claims on some members, the longest remaining path first. Nobody may change the list.
+func (g *group) claimsOn(members step.Mask) []claim {
+	for _, place := range g.order {
+		if members.Has(int(place)) {
+			break
+		} else if g.claimed.Has(int(place)) {
+			g.claims, g.claimed = g.claims[1:], g.claimed&^(1<<place)
+		}
+	}
+	if g.claimed != members {
+		g.claims, g.claimed = make([]claim, 0, members.Len()), members
+		for _, place := range g.order {
+			if members.Has(int(place)) {
+				g.claims = append(g.claims, claim{Step: g.tasks[place], Remaining: g.source.Wants[place].Remaining})
+			}
+		}
+	}
+	return g.claims
 }
 
 // offerOwner makes b the owner of t's attempts, where its priority is above that of theirs.

@@ -41,7 +41,7 @@ func (s *Share[S, B]) rerank() {
 	s.user.class.waiting.Set(s.user, len(s.user.waiting) > 0)
 }
 
-// Add puts claims in line, and keeps the slice. A build that was passed over is back in turn.
+// Add puts claims in line, and keeps the slice, which it changes only if that is out of order. A build that was passed over is back in turn.
 func (s *Share[S, B]) Add(claims []Claim[S]) {
 	if len(claims) > 0 {
 		longestFirst := func(a, b Claim[S]) int { return cmp.Compare(b.Remaining, a.Remaining) }
