@@ -159,15 +159,15 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 	round, _ := plan.Next() // the first has no error
 	source.Text = round.Recipe
 	return t.connect(ctx, source, func(farm *client.Client, sealed *client.Sealed) error {
-		asked, detach, keyed := t.options, t.detach, 0
+		asked, detach, hasTested := t.options, t.detach, false
 		for {
-			// Only the builds that run tests are the user's: the key is that of the first, and later ones add to it.
 			t.options, t.detach = asked, detach && round.RunsTests
-			if !round.RunsTests {
-				t.options.Key, t.options.Check = "", false
-			} else if keyed++; keyed > 1 && asked.Key != "" {
-				t.options.Key = fmt.Sprintf("%s/%d", asked.Key, keyed)
+			t.options.Check = asked.Check && round.RunsTests
+			// Every round has a key, so that a repeated command finds its builds, and supersedes none of them.
+			if asked.Key != "" && (hasTested || !round.RunsTests) {
+				t.options.Key += "/" + content.Sum(round.Recipe).Hex()[:12]
 			}
+			hasTested = hasTested || round.RunsTests
 			outcome, err := t.buildRound(ctx, farm, sealed, round.RunsTests)
 			if outcome == nil {
 				return err

@@ -267,3 +267,14 @@ func TestAnUnfinishedCommandLeavesNoEarlierResults(t *testing.T) {
 	w.Quarry("test", "p/build.json", "--junit", "p/a.c").Expect(t, 2)
 	contains(t, "a source", w.Read("p/a.c"), "main")
 }
+
+func TestARepeatedCommandDoesNotSupersedeItsOwnBuild(t *testing.T) {
+	w := suiteCase{cmake: "add_test(NAME a COMMAND sleep 1000)"}.write(t)
+	submit := func() string {
+		result := w.Quarry("test", "p/build.json", "--detach", "--key", w.Salt, "--supersede", w.Salt, "--again")
+		return strings.TrimSpace(result.Expect(t, 0).Stdout)
+	}
+	first, second := submit(), submit()
+	w.Cancel(second)
+	equal(t, "the build", second, first)
+}
