@@ -28,9 +28,15 @@ type Table[V any] struct {
 type shard[V any] struct {
 	mu         sync.RWMutex
 	young, old map[content.Digest]V
-	weight     int64   // of young
-	limit      int64   // of a generation
-	_          [8]byte // one cache line for each shard
+	weight     int64 // of young
+	limit      int64 // of a generation
+	scan       *scan // only in the light shards of NewScanned. With it, a shard is one cache line
+}
+
+// A scan is what a shard needs in order to forget its old values one by one.
+type scan struct {
+	young, old    []content.Digest // the keys, in the order in which they came; some have moved on since
+	fresh, unused int64            // the weights of the young values that are new, and of the old ones
 }
 
 // New returns a Table whose light values weigh about limit at most, and so do its
@@ -49,6 +55,17 @@ func New[V any](limit int64, weigh func(V) int64) *Table[V] {
 func NewLinked[V any](limit int64, weigh func(V) int64) *Table[V] {
 	t := New(limit, weigh)
 	t.linked = true
+	return t
+}
+
+// NewScanned is New for values that are used again and again, all in turn. Were they to weigh over half of the limit,
+// a generation would end in the midst of each pass, and take along those that the pass was about to use. Here only new
+// values fill a generation, and beyond that no more is forgotten than the limit calls for. Each value costs a key more.
+func NewScanned[V any](limit int64, weigh func(V) int64) *Table[V] {
+	t := New(limit, weigh)
+	for i := range t.shards {
+		t.shards[i].scan = new(scan)
+	}
 	return t
 }
 
@@ -126,14 +143,55 @@ func (s *shard[V]) forget(key content.Digest) {
 func (s *shard[V]) clear() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.young, s.old, s.weight = nil, nil, 0
+	if s.young, s.old, s.weight = nil, nil, 0; s.scan != nil {
+		*s.scan = scan{}
+	}
 }
 
 // age begins a generation.
-func (s *shard[V]) age() { s.young, s.old, s.weight = map[content.Digest]V{}, s.young, 0 }
+func (s *shard[V]) age() {
+	if s.scan != nil {
+		*s.scan = scan{old: s.scan.young, unused: s.weight}
+	}
+	s.young, s.old, s.weight = map[content.Digest]V{}, s.young, 0
+}
+
+// storeScanned is store for a shard with a scan.
+func (t *Table[V]) storeScanned(s *shard[V], key content.Digest, value V, weight int64) {
+	c := s.scan
+	takeOld := func(key content.Digest) bool {
+		taken, found := s.old[key]
+		if delete(s.old, key); found {
+			c.unused -= t.weigh(taken)
+		}
+		return found
+	}
+	if s.young == nil || c.fresh >= s.limit {
+		s.age()
+	}
+	if replaced, again := s.young[key]; again {
+		s.weight, c.fresh = s.weight-t.weigh(replaced), c.fresh+weight // which bounds the list of keys
+		delete(s.young, key)
+	} else if !takeOld(key) {
+		c.fresh += weight
+	}
+	for s.weight+c.unused+weight > 2*s.limit && len(s.young)+len(s.old) > 0 {
+		if len(s.old) == 0 {
+			s.age()
+		}
+		last := len(c.old) - 1 // the next pass begins with the first
+		takeOld(c.old[last])
+		c.old = c.old[:last]
+	}
+	s.young[key], s.weight, c.young = value, s.weight+weight, append(c.young, key)
+}
 
 // store needs s locked. The heavy shard's lock comes before the others'.
 func (t *Table[V]) store(s *shard[V], key content.Digest, value V, weight int64) {
+	if s.scan != nil {
+		t.storeScanned(s, key, value, weight)
+		return
+	}
 	if s.young == nil || s.weight >= s.limit {
 		if s.age(); t.linked && s == &t.heavy {
 			for i := range t.shards {

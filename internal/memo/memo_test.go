@@ -62,3 +62,34 @@ func TestReplaceWithAnyWeight(t *testing.T) {
 		}
 	}
 }
+
+func TestAScannedTableKeepsWhatEachPassUses(t *testing.T) {
+	const limit, used, newInEach, passes = 64_000, 45_000, 3000, 30
+	table := memo.NewScanned(limit, func(int) int64 { return 1 })
+	misses, next := 0, used
+	for range passes {
+		for i := range used {
+			if got, ok := table.Get(key(i)); !ok {
+				misses++
+				table.Add(key(i), i)
+			} else if got != i {
+				t.Fatalf("got %d for %d", got, i)
+			}
+		}
+		for ; next%newInEach != newInEach-1; next++ {
+			table.Replace(key(next), next)
+		}
+		if next++; table.Weight() > limit {
+			t.Fatalf("the values weigh %d", table.Weight())
+		}
+	}
+	if again := misses - used; again > passes*used/50 {
+		t.Errorf("%d values were forgotten though each pass uses them", again)
+	}
+	for i := range 2 * limit { // what is no longer used goes
+		table.Add(key(-1-i), 0)
+	}
+	if _, ok := table.Get(key(0)); ok || table.Weight() > limit {
+		t.Errorf("the values weigh %d, and the first is kept: %t", table.Weight(), ok)
+	}
+}
