@@ -75,6 +75,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One urgency for each step](urgency.md) | Steps start within their slack, and sooner while there is room. |
 | [Wants at 40 builds a second](shared-wants.md) | A want is recognized by its shared task, which halves its cost. |
 | [Fans](fans.md) | Builds share the compiles of a library, and want them as one group. |
+| [Ordinary evaluations](ordinary-evaluations.md) | What a build that changes little costs, its round trips, and why git's index is still not used. |
 | [Meeting a rebuild once](following.md) | Neighbouring builds go to one scheduler, and there wait for the first of them. |
 | [What one more build costs](cost-of-a-build.md) | Fewer round trips. Storms, restarts and stamping are measured, and not mended. |
 | [One edit on an idle cluster](one-edit.md) | A timeline from `exec` to exit. Hashing begins before `main`, and asks the disk for many files at once. |

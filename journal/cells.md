@@ -129,9 +129,8 @@ Files: `evaluator`; `leader/shard/{build,evaluation,memory,wants,wantset}.go`; `
 Builds share [fans, and want them as groups](fans.md), with a mask for each build from the shard to the dispatcher. What remains:
 
 1. Answers still go to each build one by one, and are now over half of what an heir costs its scheduler. A stream could carry each once, and a build could hear of a group only when all of it has ended.
-2. The first build of a rebuild on each shard still identifies and wants every step by itself. So neighbouring builds should go to one shard.
-3. Every heir still announces its links. Only a herd's last steps differ, so most of those hints could go once for each shard.
+2. The first build of a rebuild on each shard still identifies and wants every step by itself, in about a second. [Few shards meet one](following.md), and other builds wait for that one.
+3. Every heir still announces its links. Only a herd's last steps differ, so most of those hints could go once for each shard. Finding them is 6% of an ordinary evaluation, so that is not built.
 4. A build that states its wants again takes the slow way for each, unless it is an heir of that group already.
 5. A herd has only the builders of [one cell](herds.md#with-cells-and-twenty-builders-to-a-machine).
 6. The targets are [not measured](fans.md#figures) with fans. A rebuild's longest steps start no sooner than before, and the dispatcher's overlapping rules are not merged.
-7. Nothing reads the dispatcher's `Chain` any more, so `build.chain`, `waiter.after` and `lengthenChains` can go.
