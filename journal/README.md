@@ -42,6 +42,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Cells: the seams](cells.md) | The leader, the owner of builds and a cell exchange only messages, each of which waits for the ledger. |
 | [Several cells](several-cells.md) | Any scheduler hosts cells, which lend each other builders. A change of their number is a failover of all of them. |
 | [One job for each scheduler](jobs-of-schedulers.md) | In a group of five or more, those that host cells evaluate nothing. A host hears of each commit at once. |
+| [The way to 174 builds a second](beyond-forty.md) | Every scheduler applies every result, which ends at about 30. The trace must be divided as the cells are. |
 | [Evaluating a build](evaluator.md) | Each build is evaluated alone, and builds meet only at identities. No graph is stored. Its holding back of wants is **superseded** by [stating them all](stating-wants.md). |
 | [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. **Superseded** by [evaluating on every scheduler](evaluation-shares.md). |
 | [Evaluating on every scheduler](evaluation-shares.md) | Three schedulers evaluate 2.6 times what the leader alone does, and keep their builds through a failover. Builds are refused by the wait that a newcomer would have. |

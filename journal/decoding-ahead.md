@@ -37,4 +37,4 @@ A leader without a cell took 68 µs a step before these changes, at 27,000 steps
 | look-ups beside the loop | 5 |
 | waking goroutines | 4.5 |
 
-The aim is 40. The next steps are for cells to send finished bytes, and for the leader to keep the facts that it has encoded. The loop's floor is the rules, the memtable and the hot set: about 7 µs, or 140,000 steps a second. To store on another goroutine would save 2.4 of those. But the replica relies on one writer to its disk, so I left that.
+The aim is 40, and [a later run](beyond-forty.md#what-a-step-costs) gave 60. The next steps are for cells to send finished bytes, and for the leader to keep the facts that it has encoded. The loop's floor is the rules, the memtable and the hot set: about 7 µs, or 140,000 steps a second. To store on another goroutine would save 2.4 of those. But the replica relies on one writer to its disk, so I left that.

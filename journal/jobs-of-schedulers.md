@@ -33,7 +33,18 @@ Ten schedulers, with the same seed and durations × 0.1. These are single runs o
 | 10 | 0.98; 2.62 s | 0.42; 1.43 s |
 | 15 | 2.9; 9.8 s | 1.03; 2.34 s |
 
-The profiles of that run showed why collecting was so dear. A scheduler of a large farm [lets its heap grow further](leaders-memory.md#stalls), but it judged the farm's size by the builders that called it. None calls one that neither votes nor hosts a cell. So just the evaluators collected at the pace of a laptop: an idle one had run 27 collections to the leader's 10, for 40% of the garbage, and marking was a quarter of its CPU. The size now comes from the ledger.
+Five schedulers added 0.23 and 0.81 s at 7 builds a second, where eight cells had added 0.46 and 2.43 s.
+
+On one machine of 32 cores, five schedulers took only rebuilds at 66,000 steps a second, in three alternating runs. All passed their gates. Other changes of that hour are in the second row too.
+
+| | steps a second carried | added p50, s |
+| --- | --- | --- |
+| 2fffa51c | 38,700; 47,000; 43,300 | 9.8; 4.8; 7.3 |
+| with this page's changes | about 49,500; 52,000; 44,000 | 3.3; 3.3; 5.2 |
+
+The second row's steps are worked out from the leader's cores and its cost of a step, since the lines with them were cut off. In all but its first run, the leader still had cells, whose loops were full. It had started before its followers had caught up, taken all cells, and given up only one in five seconds. Now it gives up one a second, or all at once on an idle farm. A Day in the same benchmark ran into my time limit before its gates, and so has no figure.
+
+The profiles of the ten schedulers showed why collecting was so dear. A scheduler of a large farm [lets its heap grow further](leaders-memory.md#stalls), but it judged the farm's size by the builders that called it. None calls one that neither votes nor hosts a cell. So just the evaluators collected at the pace of a laptop: an idle one had run 27 collections to the leader's 10, for 40% of the garbage, and marking was a quarter of its CPU. The size now comes from the ledger.
 
 ## A host learnt of commits late
 

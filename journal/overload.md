@@ -58,6 +58,8 @@ Those 9 executions did not come back on four cores. On two, five runs of five mi
 | A builder whose stream had broken could not come back. It gave its cell's host 1 s to answer, and then tried only the leader as a relay, which took more than its 3 s. | Builders went round like that for 24 s. Their steps went to others after 20. In one run most builders ended up on relays, so that the leader gave way. | The direct call stays open while the relay is tried. |
 | A stand-in said that its step had begun before it had read the inputs. A real builder says so after staging. | A step of 57 ms spent 1 s reading from the cache. | It reads first, and its slot is free while it stores. |
 
+After all three cures, five more runs on two cores ran no step twice. Three had a rate of 6 builds a second and passed. Two had the first five's rate of 10. One of those passed, and in the other the starved driver could not dial in time, which failed seven builds.
+
 Counting only up to the arrival of a builder's last message would have been simpler. But a message that arrives now may itself be seconds old.
 
 ## Clients that wait for a processor

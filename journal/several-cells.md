@@ -55,4 +55,4 @@ In a profile of a farm with seven cells in the leader's process, at 4 builds a s
 
 ## Beyond 40 builds a second
 
-These are estimates. At 174 builds a second and 10,000 builders, the loops need about 25 cores, so about 50 cells at half load. The table allows 64, and schedulers without a vote can host them. Each cell has a stream to each other, which makes about 1,200 streams, and a census on each. The limit is then the ledger's one loop, which is full at 50 to 65 builds a second. To pass it, the trace must be divided by route into several Raft groups. Results are already proposed by their home cell, so each cell would write to one group, and only builds and the table would stay in the first.
+See [the way to 174 builds a second](beyond-forty.md).
