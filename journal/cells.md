@@ -133,4 +133,4 @@ Builds share [fans, and want them as groups](fans.md), with a mask for each buil
 3. Every heir still announces its links. Only a herd's last steps differ, so most of those hints could go once for each shard. Finding them is 6% of an ordinary evaluation, so that is not built.
 4. A build that states its wants again takes the slow way for each, unless it is an heir of that group already.
 5. A herd has only the builders of [one cell](herds.md#with-cells-and-twenty-builders-to-a-machine).
-6. The targets are [not measured](fans.md#figures) with fans. A rebuild's longest steps start no sooner than before, and the dispatcher's overlapping rules are not merged.
+6. One more want still costs a cell's loop [more than 0.3 µs](fans.md#one-more-want), and most of the dispatcher's overlapping rules are [not merged](dispatcher-parts.md#what-was-merged).

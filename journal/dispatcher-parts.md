@@ -40,3 +40,13 @@ Priorities, memory, backups and pacing left `Dispatcher` at 8 methods, but took 
 | `assigner` | hands out slots | those, and `lessor` | 9 |
 | `watchdog` | gives late runs a backup | `estimator`, `assigner` | 4 |
 | `inspector` | answers questions | `board`, `pacer` | 13 |
+
+## What was merged
+
+A review mapped the dispatcher's rules to five mechanisms. Only what changes no decision was merged, since the rig could not judge the rest on a shared machine.
+
+- Four rules counted the builders that could stand in for a troubled one, each once for its own cell and once for the others. They now share one set of troubles, and one count.
+- A build's chain, which nothing read, is gone, and so is the care for leases of 0.8.
+- The part `term` is now `epoch`, `lessor` is `leaseKeeper`, and the package `likes` is `history`.
+
+The pacer's speed-up looked like the first to delete, since it spends the headroom of the very builds that pacing is for. But in a Day on 1,000 builders it was mostly idle. It acts while processors are under a third busy, and over 210 s they were 26 to 68% busy, and seldom under a third. So deleting it would gain little there, and would delay compile errors on a quiet farm.

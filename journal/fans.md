@@ -51,3 +51,17 @@ So a fan pays only once it is used several times. With its answer, one more want
 - **Results with three outputs were never taken from a fan**, since those are kept apart. Only the tests' coverage showed that.
 - **Skipping hints for a step whose inputs were light last time** lost those of a link whose one input is a merged directory. Now only steps that take nothing but files are skipped.
 - **Hearing of a group only when it has ended** would spare most of what an answer costs. It is not built: libraries all end near the end of a rebuild, so progress and hints would stand still until then.
+
+## One more want
+
+`BenchmarkInheritedRebuild` runs one rebuild for 1 build and for 31, in groups. The difference, over 30, is the whole cost of one more want: joining, its turns, and its answer. These figures are from four cores of a busy machine, two runs each.
+
+| change | ns |
+| --- | --- |
+| without the chain, and the walk over all builds that forgot their delays | 586; 539 |
+| The heirs of a group share one list of claims | 419; 439 |
+| Each build's list of answers begins at its last length | 399; 459: not kept |
+
+So the target of 0.3 µs is **missed**. About 90 ns of the rest is each heir's heap of claims, in which every start by another heir leaves a spent one.
+
+A stream already carries each answer once in a message, with a number for each build. In profiles of a farm at 15 builds a second, encoding answers was 1.2% of a host's CPU, and its cells' loops were 18%, with no part above a tenth of that. So answers by the group were not built.

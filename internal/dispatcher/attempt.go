@@ -35,8 +35,8 @@ func (n leaseName) compare(other leaseName) int {
 }
 
 // gave reports whether a lease is of this epoch.
-func (tm *term) gave(name leaseName) bool {
-	return message.EpochOf(name.term, name.serial) == tm.config.Epoch
+func (ep *epoch) gave(name leaseName) bool {
+	return message.EpochOf(name.term, name.serial) == ep.config.Epoch
 }
 
 // An attempt lasts from a lease to the acknowledgement of its report.
@@ -135,18 +135,18 @@ type leaseKeeper struct {
 }
 
 // abort stops an attempt. It keeps its slots until the builder reports.
-func (tm *term) abort(a *attempt) {
+func (ep *epoch) abort(a *attempt) {
 	a.detach()
-	a.started = tm.now
+	a.started = ep.now
 	if !a.proposed && !a.stopping {
-		outbox := tm.Fleet.Outbox(a.builder)
+		outbox := ep.Fleet.Outbox(a.builder)
 		outbox.Aborts = append(outbox.Aborts, a.name.wire())
 	}
 }
 
 // hasArrived reports whether the builder has said that it has the lease.
-func (tm *term) hasArrived(a *attempt) bool {
-	return !tm.gave(a.name) || a.name.serial <= a.builder.Work.received
+func (ep *epoch) hasArrived(a *attempt) bool {
+	return !ep.gave(a.name) || a.name.serial <= a.builder.Work.received
 }
 
 // abandon forgets an attempt, and returns the task that must do without it, if any.

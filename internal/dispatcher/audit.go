@@ -22,7 +22,7 @@ const (
 	slotsPerAudit = 8
 	// calmBeforeAudit is for how long no step must have waited. A build's next steps come within that.
 	calmBeforeAudit = time.Second
-	// maxAudited bounds the memory of what has been offered in this term.
+	// maxAudited bounds the memory of what has been offered in this epoch.
 	maxAudited = 1 << 17
 	auditNice  = 19
 )

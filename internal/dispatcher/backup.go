@@ -90,7 +90,7 @@ type overrun struct {
 }
 
 // survey sums up a pool's members. It comes once a second.
-func (tm *term) survey(p *pool) {
+func (ep *epoch) survey(p *pool) {
 	var worst [2]overrun
 	p.Work.untried = 0
 	for _, b := range p.Members {
@@ -105,7 +105,7 @@ func (tm *term) survey(p *pool) {
 		}
 	}
 	p.Work.overruns, p.Work.overrunElsewhere = worst, 0
-	for _, peer := range tm.peers {
+	for _, peer := range ep.peers {
 		p.Work.overrunElsewhere = max(p.Work.overrunElsewhere, peer.late.overrun)
 	}
 }

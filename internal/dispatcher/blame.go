@@ -57,23 +57,23 @@ func (t *task) leastTried() (best *builder) {
 }
 
 // countsAgainst notes that b has lost an attempt, and reports whether that uses up one of the step's tries.
-func (tm *term) countsAgainst(t *task, b *builder) bool {
+func (ep *epoch) countsAgainst(t *task, b *builder) bool {
 	other := t.leastTried()
 	counts := other == nil || t.lossesOn(other) >= t.lossesOn(b)
 	if t.lostOn = append(t.lostOn, b); counts {
 		return true
 	}
 	t.avoidFor = min(max(2*t.avoidFor, shortestAvoidance), longestAvoidance)
-	t.avoidUntil = tm.now + t.avoidFor
+	t.avoidUntil = ep.now + t.avoidFor
 	return false
 }
 
 // mustAvoid reports whether t should for now rather wait for another builder than run on b.
-func (tm *term) mustAvoid(t *task, b *builder) bool {
+func (ep *epoch) mustAvoid(t *task, b *builder) bool {
 	if t.keepsOff(b) || t.awaitsLastTry() {
 		return true
 	}
-	if tm.now >= t.avoidUntil || !slices.Contains(t.lostOn, b) {
+	if ep.now >= t.avoidUntil || !slices.Contains(t.lostOn, b) {
 		return false
 	}
 	other := t.leastTried()

@@ -12,7 +12,7 @@ import (
 // A board holds the tasks, and the builds that wait for each. It takes wants and gives answers.
 // It chooses no builder, and hears nothing of the ledger.
 type board struct {
-	term
+	epoch
 
 	tasks            taskTable
 	bySpec           map[*step.Task]*task // a quicker way to the tasks that several builds want
@@ -265,12 +265,12 @@ func (bd *board) setState(t *task, state taskState) {
 	t.countDemand(1)
 }
 
-func (tm *term) countQueued(p *pool, change int) {
+func (ep *epoch) countQueued(p *pool, change int) {
 	if change == 0 {
 		return
 	}
 	if p.Work.queued == 0 {
-		p.Work.line = line{since: tm.now}
+		p.Work.line = line{since: ep.now}
 	}
 	p.Work.queued, p.Work.grown = p.Work.queued+change, p.Work.grown || change > 0
 }

@@ -64,8 +64,8 @@ func (t *task) holdersIn(p *peer) (builders int) {
 }
 
 // isHeldElsewhere reports whether t could borrow a builder.
-func (tm *term) isHeldElsewhere(t *task) bool {
-	return !t.lent && slices.ContainsFunc(tm.peers, func(p *peer) bool { return t.holdersIn(p) > 0 })
+func (ep *epoch) isHeldElsewhere(t *task) bool {
+	return !t.lent && slices.ContainsFunc(ep.peers, func(p *peer) bool { return t.holdersIn(p) > 0 })
 }
 
 // ask takes t out of this cell's line. The next Flush chooses a lender, unless the caller does.
@@ -91,10 +91,10 @@ func (t *task) triedOn() []string {
 func (t *task) hasUntried() bool { return t.hasBuilderBelow(1) }
 
 // untriedIn returns how many of another cell's builders may be so.
-func (tm *term) untriedIn(t *task, p *peer) int {
+func (ep *epoch) untriedIn(t *task, p *peer) int {
 	builders := t.holdersIn(p)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(t.triedOn()))) {
-		builders -= count(tm.guests[name] != nil && tm.guests[name].Work.lender == p)
+		builders -= count(ep.guests[name] != nil && ep.guests[name].Work.lender == p)
 	}
 	return builders
 }
@@ -285,8 +285,8 @@ func (d *Dispatcher) reviewRequests() {
 }
 
 // isStuckAtLender reports whether t stands in a line that does not move, while another does.
-func (tm *term) isStuckAtLender(t *task) bool {
-	return t.borrowing.lender.turnoverFor(t) == 0 && tm.quickerLender(t, 0) != nil
+func (ep *epoch) isStuckAtLender(t *task) bool {
+	return t.borrowing.lender.turnoverFor(t) == 0 && ep.quickerLender(t, 0) != nil
 }
 
 // standHereToo puts a step back in this cell's line, and leaves it in the lender's.
@@ -306,9 +306,9 @@ func (d *Dispatcher) askAgain(t *task) {
 }
 
 // mayRetryHere takes a step that waits for an untried builder of another cell. One that has lost it may have recovered.
-func (tm *term) mayRetryHere(t *task) bool {
+func (ep *epoch) mayRetryHere(t *task) bool {
 	return t.hasUntried() || len(t.failedOn) == 0 && t.pool.Holds(t.need) && hasSpare(t.pool) &&
-		tm.now >= max(t.avoidUntil, t.borrowing.since+shortestAvoidance)
+		ep.now >= max(t.avoidUntil, t.borrowing.since+shortestAvoidance)
 }
 
 func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
@@ -433,16 +433,16 @@ func (p *peer) guestNamed(name string) *builder {
 // maxGuests bounds those that a cell remembers, so that steps know which of them have lost an attempt.
 const maxGuests = 1 << 14
 
-func (tm *term) guest(p *peer, name string, state *wire.BuilderState) *builder {
+func (ep *epoch) guest(p *peer, name string, state *wire.BuilderState) *builder {
 	g := p.guestNamed(name)
 	if g == nil {
-		if g = tm.guests[name]; g == nil || g.Work.lender != p {
+		if g = ep.guests[name]; g == nil || g.Work.lender != p {
 			g = &builder{Work: builderWork{attempts: map[leaseName]*attempt{}, lender: p}}
 		}
-		if tm.guests == nil || len(tm.guests) >= maxGuests {
-			tm.guests = map[string]*builder{}
+		if ep.guests == nil || len(ep.guests) >= maxGuests {
+			ep.guests = map[string]*builder{}
 		}
-		g.Name, tm.guests[name], p.guests = name, g, append(p.guests, g)
+		g.Name, ep.guests[name], p.guests = name, g, append(p.guests, g)
 	}
 	g.DescribeGuest(state)
 	return g

@@ -86,8 +86,8 @@ func (d *Dispatcher) Receive(connection fleet.Connection, message *wire.BuilderM
 	}
 }
 
-func (tm *term) noteReceived(b *builder, message *wire.BuilderMessage) {
-	if name := toLeaseName(message.GetReceived()); tm.gave(name) {
+func (ep *epoch) noteReceived(b *builder, message *wire.BuilderMessage) {
+	if name := toLeaseName(message.GetReceived()); ep.gave(name) {
 		b.Work.received = name.serial
 	} else if l := b.Work.loans[name]; l != nil {
 		b.Work.received = max(b.Work.received, l.serial)

@@ -88,7 +88,7 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
-		term:   term{config: config, serial: config.Epoch.FirstSerial(), peers: newPeers(config)},
+		epoch:  epoch{config: config, serial: config.Epoch.FirstSerial(), peers: newPeers(config)},
 		bySpec: map[*step.Task]*task{}, servers: map[server]*serverLine{}, counts: inheritCounts(config),
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}

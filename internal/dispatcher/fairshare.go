@@ -67,10 +67,10 @@ func claimersIn(p *pool) (all []claimer) {
 }
 
 // patienceIn returns for how long a user must have been hungry.
-func (tm *term) patienceIn(p *pool) time.Duration {
+func (ep *epoch) patienceIn(p *pool) time.Duration {
 	turns := 0
-	for _, peer := range tm.peers {
-		turns += count(peer.number < tm.config.Cell && peer.holdingsOf(p).Hungry)
+	for _, peer := range ep.peers {
+		turns += count(peer.number < ep.config.Cell && peer.holdingsOf(p).Hungry)
 	}
 	return starvedAfter + time.Duration(min(turns, mostTurns))*cellsTurn
 }

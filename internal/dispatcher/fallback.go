@@ -35,13 +35,13 @@ func (b *build) needsWith(t *task) []fleet.Size {
 }
 
 // fallbackPool returns the pool on whose image a build with those needs should start again for a parked step, or nil.
-func (tm *term) fallbackPool(t *task, behaviour int, needs []fleet.Size) *pool {
+func (ep *epoch) fallbackPool(t *task, behaviour int, needs []fleet.Size) *pool {
 	platform := t.pool.Platform
-	current := tm.Fleet.Pool(platform.Name, platform.Image)
+	current := ep.Fleet.Pool(platform.Name, platform.Image)
 	if current.HoldsEach(needs) && step.BehaviourOf(current.Image) >= behaviour {
 		return current
 	}
-	if tm.now-t.since >= tooWideAfter {
+	if ep.now-t.since >= tooWideAfter {
 		return platform.HoldingFrom(behaviour, needs)
 	}
 	return nil
@@ -51,8 +51,8 @@ func (tm *term) fallbackPool(t *task, behaviour int, needs []fleet.Size) *pool {
 func (bd *board) MarkCanary(buildID string) { bd.builds[buildID].canary = true }
 
 // leastBehaviour returns the earliest to which b may move from a pool.
-func (tm *term) leastBehaviour(b *build, from *pool) int {
-	if b.canary && !tm.Fleet.IsLeftBehind(from) {
+func (ep *epoch) leastBehaviour(b *build, from *pool) int {
+	if b.canary && !ep.Fleet.IsLeftBehind(from) {
 		return step.BehaviourOf(from.Image)
 	}
 	return 0

@@ -33,9 +33,9 @@ func holdingsIn(p *pool) *holdings {
 }
 
 // withPeers returns h with what the other cells have last said of the pool.
-func (tm *term) withPeers(h *holdings, p *pool) *holdings {
+func (ep *epoch) withPeers(h *holdings, p *pool) *holdings {
 	all := &holdings{maps.Clone(h.of), h.total}
-	for _, peer := range tm.peers {
+	for _, peer := range ep.peers {
 		for _, held := range peer.holdingsOf(p).Users {
 			all.add(held.User, held.Slots)
 		}

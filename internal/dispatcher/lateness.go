@@ -25,8 +25,8 @@ type lateRuns struct {
 	byCommand map[history.Key][]message.LateRun
 }
 
-func (tm *term) hearLateness(p *peer, told *message.Lateness) {
-	p.late = lateRuns{heard: tm.now, overrun: told.Overrun, byCommand: map[history.Key][]message.LateRun{}}
+func (ep *epoch) hearLateness(p *peer, told *message.Lateness) {
+	p.late = lateRuns{heard: ep.now, overrun: told.Overrun, byCommand: map[history.Key][]message.LateRun{}}
 	for _, run := range told.Runs {
 		command := history.Key(run.Key).Command()
 		p.late.byCommand[command] = append(p.late.byCommand[command], run)
@@ -34,8 +34,8 @@ func (tm *term) hearLateness(p *peer, told *message.Lateness) {
 }
 
 // awaitsOtherCells reports whether some cell that may have builders has yet to say how late their runs are beside a.
-func (tm *term) awaitsOtherCells(a *attempt) bool {
-	return slices.ContainsFunc(tm.peers, func(p *peer) bool {
+func (ep *epoch) awaitsOtherCells(a *attempt) bool {
+	return slices.ContainsFunc(ep.peers, func(p *peer) bool {
 		return (p.greeted || p.awaitedUntil > 0) && p.late.heard < a.foundLate
 	})
 }
@@ -49,7 +49,7 @@ func lateness(took time.Duration, past history.Record) float64 {
 func (a *attempt) isCommon(late float64) bool { return a.widespread || late <= 2*a.elsewhere }
 
 // markWidespread finds the steps that take long on several builders at once, for different commits.
-func (tm *term) markWidespread(long []*attempt) {
+func (ep *epoch) markWidespread(long []*attempt) {
 	only := map[history.Key]*builder{}
 	for _, a := range long {
 		if b, seen := only[a.task.historyKey]; !seen {
@@ -59,7 +59,7 @@ func (tm *term) markWidespread(long []*attempt) {
 		}
 	}
 	for key := range only {
-		for _, p := range tm.peers {
+		for _, p := range ep.peers {
 			isSame := func(run message.LateRun) bool { return history.Key(run.Key) == key }
 			if slices.ContainsFunc(p.late.byCommand[key.Command()], isSame) {
 				only[key] = nil
@@ -149,23 +149,23 @@ func (c *lateCommand) noteReached(ranked []float64, builders int) {
 }
 
 // tellLateness comes once a second. The commands that are late on most builders go first.
-func (tm *term) tellLateness(commands []*lateCommand) {
-	if len(tm.peers) == 0 {
+func (ep *epoch) tellLateness(commands []*lateCommand) {
+	if len(ep.peers) == 0 {
 		return
 	}
 	told := &message.Lateness{}
-	for _, p := range tm.Fleet.Staffed {
+	for _, p := range ep.Fleet.Staffed {
 		told.Overrun = max(told.Overrun, p.Work.overruns[0].lost)
 	}
 	slices.SortStableFunc(commands, func(a, b *lateCommand) int { return cmp.Compare(len(b.worst), len(a.worst)) })
 	for _, c := range commands {
 		for _, a := range c.runs {
 			if c.worst[a.builder].attempt == a && len(told.Runs) < maxLateRuns {
-				told.Runs = append(told.Runs, message.LateRun{Key: uint64(a.task.historyKey), Took: tm.now - a.began})
+				told.Runs = append(told.Runs, message.LateRun{Key: uint64(a.task.historyKey), Took: ep.now - a.began})
 			}
 		}
 	}
-	for _, p := range tm.peers {
+	for _, p := range ep.peers {
 		p.message().Lateness = told
 	}
 }

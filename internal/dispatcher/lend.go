@@ -209,11 +209,11 @@ func (as *assigner) grant(t *task, share *share, b *builder) {
 	})
 }
 
-func (tm *term) takeRoom(l *loan, b *builder, size fleet.Size) {
+func (ep *epoch) takeRoom(l *loan, b *builder, size fleet.Size) {
 	if b.Work.loans == nil {
 		b.Work.loans = map[leaseName]*loan{}
 	}
-	l.room = &attempt{name: tm.nextLeaseName(), builder: b, memory: size.Memory, started: tm.now, saturated: b.Saturated}
+	l.room = &attempt{name: ep.nextLeaseName(), builder: b, memory: size.Memory, started: ep.now, saturated: b.Saturated}
 	b.Work.loans[l.name], b.LastLeased = l, l.room.name.serial
 	l.room.occupy(size.Slots)
 }

@@ -28,12 +28,12 @@ type cohort struct {
 }
 
 // fellWith puts t in the cohort of the steps that b has just lost.
-func (tm *term) fellWith(t *task, b *builder) {
+func (ep *epoch) fellWith(t *task, b *builder) {
 	if t.losses < halveAfterLosses {
 		return
 	}
-	if b.Work.fallen == nil || b.Work.fallen.lost != tm.now {
-		b.Work.fallen = &cohort{lost: tm.now, running: map[*builder]int{}}
+	if b.Work.fallen == nil || b.Work.fallen.lost != ep.now {
+		b.Work.fallen = &cohort{lost: ep.now, running: map[*builder]int{}}
 	}
 	t.cohort = b.Work.fallen
 	t.cohort.size++
@@ -73,20 +73,20 @@ func (bd *board) handBack(t *task, a *attempt) {
 }
 
 // seniority rises by one for each doubling of the time that b has been up. Those that have lasted are likely to stay.
-func (tm *term) seniority(b *builder) int {
+func (ep *epoch) seniority(b *builder) int {
 	const youth = 10 * time.Second
-	return bits.Len64(uint64(max(tm.now-b.Born, 0) / youth))
+	return bits.Len64(uint64(max(ep.now-b.Born, 0) / youth))
 }
 
 // mostLasting returns, among the builders that have room for a step and have not lost it, the best of the most senior.
-func (tm *term) mostLasting(t *task) (best *builder) {
+func (ep *epoch) mostLasting(t *task) (best *builder) {
 	for _, b := range t.pool.Free {
 		switch {
 		case !t.fits(b) || t.keepsOff(b) || slices.Contains(t.lostOn, b):
 		case best == nil:
 			best = b
-		case b.Shunned() == best.Shunned() && tm.seniority(b) != tm.seniority(best):
-			if tm.seniority(b) > tm.seniority(best) {
+		case b.Shunned() == best.Shunned() && ep.seniority(b) != ep.seniority(best):
+			if ep.seniority(b) > ep.seniority(best) {
 				best = b
 			}
 		case b.Before(best):

@@ -44,9 +44,9 @@ func (a *attempt) joiners(origin *wire.Origin) []string {
 }
 
 // tellJoiners completes the origin that the builder has, so that the next leader knows whom a difference fails.
-func (tm *term) tellJoiners(a *attempt, known *wire.Origin) {
+func (ep *epoch) tellJoiners(a *attempt, known *wire.Origin) {
 	if builds := a.joiners(known); len(builds) > 0 {
-		outbox := tm.Fleet.Outbox(a.builder)
+		outbox := ep.Fleet.Outbox(a.builder)
 		a.origin, outbox.Joiners = a.originNow(), append(outbox.Joiners, &wire.Joiners{Name: a.name.wire(), Builds: builds})
 	}
 }

@@ -24,8 +24,8 @@ const (
 	turnoverOfRun, turnoverKept = 16, 0.98
 )
 
-func (tm *term) noteEnded(p *pool) {
-	p.Work.line.noteEnded(tm.now)
+func (ep *epoch) noteEnded(p *pool) {
+	p.Work.line.noteEnded(ep.now)
 	p.Work.turnover += turnoverOfRun
 }
 
@@ -40,10 +40,10 @@ func (p *peer) turnoverFor(t *task) int {
 }
 
 // quickerLender returns the cell whose line moves fastest, if that is over twice as fast as some turnover; or nil.
-func (tm *term) quickerLender(t *task, turnover int) (best *peer) {
+func (ep *epoch) quickerLender(t *task, turnover int) (best *peer) {
 	most := 2 * turnover
-	for _, p := range tm.peers {
-		if theirs := p.turnoverFor(t); theirs > most && (t.isUntroubled() || tm.untriedIn(t, p) > 0) {
+	for _, p := range ep.peers {
+		if theirs := p.turnoverFor(t); theirs > most && (t.isUntroubled() || ep.untriedIn(t, p) > 0) {
 			best, most = p, theirs
 		}
 	}
@@ -68,8 +68,8 @@ func (d *Dispatcher) standInOtherLines() {
 }
 
 // mayStandElsewhere passes over the steps that wait here for a reason, and those that are another cell's.
-func (tm *term) mayStandElsewhere(t *task) bool {
-	return !t.lent && t.borrowing == nil && t.awaited == nil && t.needed > 0 && tm.now-t.enqueued >= otherLineAfter
+func (ep *epoch) mayStandElsewhere(t *task) bool {
+	return !t.lent && t.borrowing == nil && t.awaited == nil && t.needed > 0 && ep.now-t.enqueued >= otherLineAfter
 }
 
 func (d *Dispatcher) standAt(lender *peer, t *task, s *share, terms message.LoanTerms) {

@@ -36,7 +36,7 @@ func (ls *leaseKeeper) goByOwners() {
 		needed := ls.now-t.since < orphanWait
 		for _, a := range t.attempts {
 			owner := ls.ownerIn(a.origin)
-			needed = needed || owner != nil || a.origin == nil // a lease of 0.8 names nobody
+			needed = needed || owner != nil
 			if owner != nil && a.share == nil && a.builder.Pool != nil {
 				a.charge(owner.shareIn(a.builder.Pool))
 			} else if owner != nil && a.owner == nil && a.isBorrowed() {

@@ -22,12 +22,3 @@ func TestASharedStepOutlivesAnOwnerThatEndsInAFailover(t *testing.T) {
 	f.wantAnswers("large", "entry")
 	f.wantStarted("shared")
 }
-
-func TestAnAdoptedStepGoesOnIfItsLeaseNamesNoBuild(t *testing.T) {
-	f := newFarm(t)
-	b := f.addBuilder("b", 1)
-	f.submit("large", "u", wants("s")...)
-	b.running[0].Origin = nil // as from a leader of 0.8
-	f.inheritUnstated(b, "large", wire.Normal)
-	f.wantCount("stopped steps", f.obey(b), 0)
-}

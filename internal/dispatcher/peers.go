@@ -47,12 +47,12 @@ func newPeers(config Config) (peers []*peer) {
 }
 
 // peer returns nil for this cell's own number.
-func (tm *term) peer(number int) *peer {
-	if number == tm.config.Cell {
+func (ep *epoch) peer(number int) *peer {
+	if number == ep.config.Cell {
 		return nil
 	}
-	cells := len(tm.peers) + 1
-	return tm.peers[(number-tm.config.Cell-1+cells)%cells]
+	cells := len(ep.peers) + 1
+	return ep.peers[(number-ep.config.Cell-1+cells)%cells]
 }
 
 func (p *peer) message() *message.Loans {
@@ -112,15 +112,15 @@ func (d *Dispatcher) takeCensus(p *peer, census *message.Census) {
 }
 
 // awaitsGreetings reports whether steps of earlier epochs may be running, unknown, on other cells' builders.
-func (tm *term) awaitsGreetings() bool {
-	return slices.ContainsFunc(tm.peers, func(p *peer) bool { return !p.heard })
+func (ep *epoch) awaitsGreetings() bool {
+	return slices.ContainsFunc(ep.peers, func(p *peer) bool { return !p.heard })
 }
 
 // knowsTheFarm reports whether the roll call has ended, here and in every other cell.
-func (tm *term) knowsTheFarm() bool { return tm.Fleet.Expected() == 0 && !tm.awaitsGreetings() }
+func (ep *epoch) knowsTheFarm() bool { return ep.Fleet.Expected() == 0 && !ep.awaitsGreetings() }
 
 // Ready reports whether the builders are back, or have had their time.
-func (tm *term) Ready() bool { return tm.knowsTheFarm() || tm.now >= greetingPatience }
+func (ep *epoch) Ready() bool { return ep.knowsTheFarm() || ep.now >= greetingPatience }
 
 // A censusTaker tells the other cells of this one's builders.
 type censusTaker struct {

@@ -68,31 +68,31 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 }
 
 // dismiss acknowledges an attempt's report, unless its builder has been given up.
-func (tm *term) dismiss(a *attempt) {
+func (ep *epoch) dismiss(a *attempt) {
 	if a.builder.Work.attempts[a.name] == a {
 		delete(a.builder.Work.attempts, a.name)
-		tm.acknowledge(a.builder, a.name, false)
+		ep.acknowledge(a.builder, a.name, false)
 	}
 }
 
-func (tm *term) survivesKill(t *task, b *builder, inferredKills bool) bool {
-	if tm.countsAgainst(t, b) {
+func (ep *epoch) survivesKill(t *task, b *builder, inferredKills bool) bool {
+	if ep.countsAgainst(t, b) {
 		t.kills, t.inferredKills = t.kills+1, t.inferredKills+count(inferredKills)
 	}
 	return t.kills < MaxKills
 }
 
-func (tm *term) acknowledge(b *builder, name leaseName, stale bool) {
-	outbox := tm.Fleet.Outbox(b)
+func (ep *epoch) acknowledge(b *builder, name leaseName, stale bool) {
+	outbox := ep.Fleet.Outbox(b)
 	outbox.Acknowledgements = append(outbox.Acknowledgements, &wire.Acknowledgement{Name: name.wire(), Stale: stale})
 }
 
 // blameFor rests a builder if a fault is its own. One with a sound link has waited for a silent cache node, as any
 // other would.
-func (tm *term) blameFor(b *builder, fault *wire.Fault) {
+func (ep *epoch) blameFor(b *builder, fault *wire.Fault) {
 	stalled := fault.GetCause() == wire.Fault_CAUSE_CACHE_UNAVAILABLE
-	if fault.GetCause() == wire.Fault_CAUSE_BUILDER || stalled && !tm.Fleet.CacheDown() && b.Impaired() {
-		tm.Fleet.Blame(b)
+	if fault.GetCause() == wire.Fault_CAUSE_BUILDER || stalled && !ep.Fleet.CacheDown() && b.Impaired() {
+		ep.Fleet.Blame(b)
 	}
 }
 

@@ -72,7 +72,7 @@ func (bd *board) forgetFileDelays(t *task) {
 }
 
 // waited returns for how long a parked step has held up b.
-func (tm *term) waited(b *build, t *task) time.Duration { return tm.now - max(t.since, b.added) }
+func (ep *epoch) waited(b *build, t *task) time.Duration { return ep.now - max(t.since, b.added) }
 
 // awaitRereading counts the time of the parked steps that only a builder which is reading its system could run.
 func (rs *restarter) awaitRereading(p *pool, elapsed time.Duration) {

@@ -125,10 +125,10 @@ func (as *assigner) mayBorrow(t *task, s *share, b *builder) bool {
 
 // isBlocked reports whether steps from before b's reservation are still in its way. Once they have ended nothing more
 // is lent for this reason, so the wide step waits for one round of borrowers at most.
-func (tm *term) isBlocked(b *builder) bool {
+func (ep *epoch) isBlocked(b *builder) bool {
 	r, room := &b.Work.reservation, b.Size()
 	for a := range occupants(b) {
-		if !tm.gave(a.name) || a.name.serial <= r.serial {
+		if !ep.gave(a.name) || a.name.serial <= r.serial {
 			room = room.Minus(a.size())
 		}
 	}

@@ -34,13 +34,13 @@ func (t *task) hasBuilderBelow(failures int) bool {
 }
 
 // judgeFailures takes a run of t that has passed on b.
-func (tm *term) judgeFailures(t *task, b *builder) {
+func (ep *epoch) judgeFailures(t *task, b *builder) {
 	others := slices.Compact(slices.Sorted(slices.Values(t.failedOn)))
 	others = slices.DeleteFunc(others, func(name string) bool { return name == b.Name })
 	for _, name := range others {
-		if other := tm.Fleet.Named(name); other != nil {
-			tm.Fleet.Refute(other)
-		} else if g := tm.guests[name]; g != nil {
+		if other := ep.Fleet.Named(name); other != nil {
+			ep.Fleet.Refute(other)
+		} else if g := ep.guests[name]; g != nil {
 			lender := g.Work.lender.message()
 			lender.Refuted = append(lender.Refuted, name)
 		}

@@ -53,10 +53,10 @@ func (t *task) stake(slack time.Duration) time.Duration {
 // exposure returns placement.Options.Exposed for a critical step that usually runs for so long.
 func exposure(usual time.Duration) time.Duration { return min(usual+aroundRun, mostExposed) }
 
-func (tm *term) weighRisk(options *placement.Options, p *pool, stake, since time.Duration) {
+func (ep *epoch) weighRisk(options *placement.Options, p *pool, stake, since time.Duration) {
 	options.Proven = p.Work.proven
 	options.Risk = func(candidate *placement.Builder) time.Duration {
-		b := tm.Fleet.Named(candidate.Name)
+		b := ep.Fleet.Named(candidate.Name)
 		allBusy := math.Pow(b.Busy, float64(b.Cores+1))
 		return riskOfSlowness(b, stake, since) + time.Duration(allBusy*float64(busyCost))
 	}

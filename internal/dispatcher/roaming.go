@@ -33,24 +33,24 @@ func (t *task) hosts(yield func(*pool) bool) {
 }
 
 // settle makes sure that t's pool has a builder for it, and reports whether any has.
-func (tm *term) settle(t *task) bool {
+func (ep *epoch) settle(t *task) bool {
 	if t.pool.Holds(t.need) {
 		return true
 	}
 	for p := range t.hosts {
-		tm.move(t, p)
+		ep.move(t, p)
 		return true
 	}
 	return false
 }
 
-func (tm *term) move(t *task, to *pool) {
+func (ep *epoch) move(t *task, to *pool) {
 	if !t.roams || t.pool == to {
 		return
 	}
 	queuedSteps := count(t.state == queued)
-	tm.countQueued(t.pool, -queuedSteps)
-	tm.countQueued(to, queuedSteps)
+	ep.countQueued(t.pool, -queuedSteps)
+	ep.countQueued(to, queuedSteps)
 	t.pool.Work.tasks--
 	to.Work.tasks++
 	t.countDemand(-1)

@@ -80,14 +80,14 @@ func (p *peer) offerFor(t *task, priority wire.Priority) *message.Offer {
 
 // lenderWithRoom returns the cell that offers t the most, or nil. One on whose builders t has been tried comes last,
 // and only if those of this cell are no better.
-func (tm *term) lenderWithRoom(t *task, priority wire.Priority) (best *peer) {
+func (ep *epoch) lenderWithRoom(t *task, priority wire.Priority) (best *peer) {
 	var bestRank []int
-	for _, p := range tm.peers {
+	for _, p := range ep.peers {
 		offer := p.offerFor(t, priority)
 		if offer == nil || t.holdersIn(p) == 0 {
 			continue
 		}
-		untried := t.isUntroubled() || tm.untriedIn(t, p) > 0
+		untried := t.isUntroubled() || ep.untriedIn(t, p) > 0
 		if rank := []int{count(untried), offer.Spare}; slices.Compare(rank, bestRank) > 0 && (untried || !t.hasUntried()) {
 			best, bestRank = p, rank
 		}
@@ -96,8 +96,8 @@ func (tm *term) lenderWithRoom(t *task, priority wire.Priority) (best *peer) {
 }
 
 // hasOffer reports whether any other cell has something left to lend of a pool's platform.
-func (tm *term) hasOffer(p *pool) bool {
-	return slices.ContainsFunc(tm.peers, func(lender *peer) bool {
+func (ep *epoch) hasOffer(p *pool) bool {
+	return slices.ContainsFunc(ep.peers, func(lender *peer) bool {
 		return slices.ContainsFunc(lender.offers, func(offer message.Offer) bool {
 			return offer.Platform == p.Platform.Name && offer.Spare+offer.Stoppable > 0
 		})
@@ -147,11 +147,11 @@ func (d *Dispatcher) borrowSpare(p *pool) {
 }
 
 // lenderForSpare passes over the steps that wait here for a reason, and those that are another cell's.
-func (tm *term) lenderForSpare(t *task, priority wire.Priority) *peer {
+func (ep *epoch) lenderForSpare(t *task, priority wire.Priority) *peer {
 	if t.lent || t.awaited != nil || t.isLastTry() {
 		return nil
 	}
-	return tm.lenderWithRoom(t, priority)
+	return ep.lenderWithRoom(t, priority)
 }
 
 func (d *Dispatcher) borrowAt(t *task, s *share, lender *peer) {

@@ -32,8 +32,8 @@ func (pr *preemptor) stop(a *attempt) {
 }
 
 // retract takes back a lease if it has yet to leave. That counts as neither a run nor a stop.
-func (tm *term) retract(a *attempt) bool {
-	outbox := tm.Fleet.Outbox(a.builder)
+func (ep *epoch) retract(a *attempt) bool {
+	outbox := ep.Fleet.Outbox(a.builder)
 	at := slices.IndexFunc(outbox.GetLeases(), func(l *wire.Lease) bool { return toLeaseName(l.GetName()) == a.name })
 	if at < 0 {
 		return false

@@ -42,22 +42,22 @@ func routeOf(lease *wire.Lease) route.Key {
 }
 
 // NameRoutes says that the cluster's protocol lets tokens and facts carry keys.
-func (tm *term) NameRoutes() { tm.namesRoutes = true }
+func (ep *epoch) NameRoutes() { ep.namesRoutes = true }
 
 // routeOf returns the key of t's command, or 0 if that is unknown or may not be told.
-func (tm *term) routeOf(t *task) route.Key {
-	if t.route == 0 && t.spec != nil && tm.namesRoutes {
+func (ep *epoch) routeOf(t *task) route.Key {
+	if t.route == 0 && t.spec != nil && ep.namesRoutes {
 		t.route = route.Of(t.spec.Command)
 	}
 	return t.route
 }
 
 // Routed reports whether every lease carries its key, so that the farm may be divided.
-func (tm *term) Routed() bool {
-	if !tm.routed && tm.namesRoutes && tm.Fleet.Expected() == 0 {
-		tm.routed = !slices.ContainsFunc(tm.Fleet.Roster(), func(b *builder) bool {
+func (ep *epoch) Routed() bool {
+	if !ep.routed && ep.namesRoutes && ep.Fleet.Expected() == 0 {
+		ep.routed = !slices.ContainsFunc(ep.Fleet.Roster(), func(b *builder) bool {
 			return slices.ContainsFunc(attemptsOn(b), func(a *attempt) bool { return a.task != nil && !a.routed })
 		})
 	}
-	return tm.routed
+	return ep.routed
 }

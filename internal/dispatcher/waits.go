@@ -128,9 +128,9 @@ func (in *inspector) Locate(buildID string, id step.ID) (string, *wire.LeaseName
 }
 
 // AskForLog passes a question to a builder. It is lost if the builder is not connected.
-func (tm *term) AskForLog(builder string, question *wire.LogExcerpt) {
-	if b := tm.Fleet.Named(builder); b != nil {
-		tm.Fleet.Outbox(b).Logs = append(tm.Fleet.Outbox(b).Logs, question)
+func (ep *epoch) AskForLog(builder string, question *wire.LogExcerpt) {
+	if b := ep.Fleet.Named(builder); b != nil {
+		ep.Fleet.Outbox(b).Logs = append(ep.Fleet.Outbox(b).Logs, question)
 	}
 }
 

@@ -1383,11 +1383,7 @@ type BuilderGroup struct {
 	Disk          int64                  `protobuf:"varint,5,opt,name=disk,proto3" json:"disk,omitempty"`
 	Count         int64                  `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
 	Working       bool                   `protobuf:"varint,7,opt,name=working,proto3" json:"working,omitempty"`
-	Impaired      bool                   `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	Suspect       bool                   `protobuf:"varint,9,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	Starved       bool                   `protobuf:"varint,10,opt,name=starved,proto3" json:"starved,omitempty"`
-	Outlier       bool                   `protobuf:"varint,11,opt,name=outlier,proto3" json:"outlier,omitempty"`
-	Sidelined     bool                   `protobuf:"varint,12,opt,name=sidelined,proto3" json:"sidelined,omitempty"`
+	Troubles      uint32                 `protobuf:"varint,8,opt,name=troubles,proto3" json:"troubles,omitempty"`
 	Slowness      int32                  `protobuf:"varint,13,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	Unsettling    bool                   `protobuf:"varint,14,opt,name=unsettling,proto3" json:"unsettling,omitempty"`
 	Rereading     bool                   `protobuf:"varint,15,opt,name=rereading,proto3" json:"rereading,omitempty"`
@@ -1477,39 +1473,11 @@ func (x *BuilderGroup) GetWorking() bool {
 	return false
 }
 
-func (x *BuilderGroup) GetImpaired() bool {
+func (x *BuilderGroup) GetTroubles() uint32 {
 	if x != nil {
-		return x.Impaired
+		return x.Troubles
 	}
-	return false
-}
-
-func (x *BuilderGroup) GetSuspect() bool {
-	if x != nil {
-		return x.Suspect
-	}
-	return false
-}
-
-func (x *BuilderGroup) GetStarved() bool {
-	if x != nil {
-		return x.Starved
-	}
-	return false
-}
-
-func (x *BuilderGroup) GetOutlier() bool {
-	if x != nil {
-		return x.Outlier
-	}
-	return false
-}
-
-func (x *BuilderGroup) GetSidelined() bool {
-	if x != nil {
-		return x.Sidelined
-	}
-	return false
+	return 0
 }
 
 func (x *BuilderGroup) GetSlowness() int32 {
@@ -2240,7 +2208,7 @@ const file_hosting_proto_rawDesc = "" +
 	"\n" +
 	"CellCensus\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.quarry.v1.BuilderGroupR\x06groups\x121\n" +
-	"\achanges\x18\x02 \x03(\v2\x17.quarry.v1.SystemChangeR\achanges\"\xfa\x03\n" +
+	"\achanges\x18\x02 \x03(\v2\x17.quarry.v1.SystemChangeR\achanges\"\x8e\x03\n" +
 	"\fBuilderGroup\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -2249,12 +2217,7 @@ const file_hosting_proto_rawDesc = "" +
 	"\x04disk\x18\x05 \x01(\x03R\x04disk\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\x03R\x05count\x12\x18\n" +
 	"\aworking\x18\a \x01(\bR\aworking\x12\x1a\n" +
-	"\bimpaired\x18\b \x01(\bR\bimpaired\x12\x18\n" +
-	"\asuspect\x18\t \x01(\bR\asuspect\x12\x18\n" +
-	"\astarved\x18\n" +
-	" \x01(\bR\astarved\x12\x18\n" +
-	"\aoutlier\x18\v \x01(\bR\aoutlier\x12\x1c\n" +
-	"\tsidelined\x18\f \x01(\bR\tsidelined\x12\x1a\n" +
+	"\btroubles\x18\b \x01(\rR\btroubles\x12\x1a\n" +
 	"\bslowness\x18\r \x01(\x05R\bslowness\x12\x1e\n" +
 	"\n" +
 	"unsettling\x18\x0e \x01(\bR\n" +

@@ -25,11 +25,7 @@ type BuilderKind struct {
 	Memory, Disk int64 // the most that one step may have
 
 	Working    bool // it is in its pool
-	Impaired   bool // it says that it is slow, or cannot reach the cache
-	Suspect    bool // it has faulted since its last good run
-	Starved    bool
-	Outlier    bool // its steps take far longer than on the others
-	Sidelined  bool // it is kept from work for longer than a step should wait
+	Troubles   Troubles
 	Slowness   int8 // the half doublings by which its steps are late
 	Unsettling bool // it has lately begun to read its system
 	Rereading  bool // it will work once it has read that
@@ -39,6 +35,22 @@ type BuilderKind struct {
 	// compare with.
 	SlowTraffic, MeasuredRate int64
 }
+
+// Troubles are the reasons to prefer other builders to one, as a set of bits.
+type Troubles uint32
+
+const (
+	// Impaired means that it says that it is slow, or cannot reach the cache.
+	Impaired Troubles = 1 << iota
+	// Suspect means that it has faulted since its last good run.
+	Suspect
+	// Starved means that it has lately been silent while its machine was not.
+	Starved
+	// Outlier means that its steps take far longer than on the others.
+	Outlier
+	// Sidelined means that it is kept from work for longer than a step should wait.
+	Sidelined
+)
 
 // A SystemChange is the latest change to the system of one of a platform's builders.
 type SystemChange struct {

@@ -145,8 +145,7 @@ func toLoanRequest(r *wire.LoanRequest) LoanRequest {
 func fromGroup(g BuilderGroup) *wire.BuilderGroup {
 	return &wire.BuilderGroup{
 		Platform: g.Platform, Image: g.Image[:], Slots: int64(g.Slots), Memory: g.Memory, Disk: g.Disk, Count: int64(g.Count),
-		Working: g.Working, Impaired: g.Impaired, Suspect: g.Suspect, Starved: g.Starved, Outlier: g.Outlier,
-		Sidelined: g.Sidelined, Slowness: int32(g.Slowness),
+		Working: g.Working, Troubles: uint32(g.Troubles), Slowness: int32(g.Slowness),
 		Unsettling: g.Unsettling, Rereading: g.Rereading, Finishing: g.Finishing,
 		SlowTraffic: g.SlowTraffic, MeasuredRate: g.MeasuredRate,
 	}
@@ -156,8 +155,7 @@ func toGroup(g *wire.BuilderGroup) BuilderGroup {
 	return BuilderGroup{Count: int(g.GetCount()), BuilderKind: BuilderKind{
 		Platform: g.GetPlatform(), Image: wire.ToDigest(g.GetImage()),
 		Slots: int(g.GetSlots()), Memory: g.GetMemory(), Disk: g.GetDisk(),
-		Working: g.GetWorking(), Impaired: g.GetImpaired(), Suspect: g.GetSuspect(), Starved: g.GetStarved(),
-		Outlier: g.GetOutlier(), Sidelined: g.GetSidelined(), Slowness: int8(g.GetSlowness()),
+		Working: g.GetWorking(), Troubles: Troubles(g.GetTroubles()), Slowness: int8(g.GetSlowness()),
 		Unsettling: g.GetUnsettling(), Rereading: g.GetRereading(), Finishing: g.GetFinishing(),
 		SlowTraffic: g.GetSlowTraffic(), MeasuredRate: g.GetMeasuredRate(),
 	}}

@@ -21,7 +21,7 @@ type Builder[B, P any] struct {
 	Awaited bool
 	// LastLeased orders builders by their latest lease. Occupy must follow a change.
 	LastLeased uint64
-	// Born is when its process began, which may be before the term did.
+	// Born is when its process began, which may be before the epoch did.
 	Born time.Duration
 	// Spoke is when it sent the latest message that has arrived. Nothing is known of its steps since then.
 	Spoke  time.Duration

@@ -22,6 +22,8 @@ type Group struct {
 // Size returns the most that one step may have on one of them.
 func (g *Group) Size() Size { return Size{g.Slots, g.Memory, g.Disk} }
 
+func (g *Group) impaired() bool { return g.Troubles&message.Impaired != 0 }
+
 // Census describes this cell's builders.
 func (f *Fleet[B, P]) Census() *message.Census {
 	census, places := &message.Census{}, map[message.BuilderKind]int{}
@@ -52,10 +54,9 @@ func (f *Fleet[B, P]) kindOf(b *Builder[B, P]) message.BuilderKind {
 	reading := b.image == (content.Digest{})
 	return message.BuilderKind{
 		Platform: b.platform.Name, Image: b.image, Slots: b.Slots, Memory: b.stepMemory, Disk: b.disk(),
-		Working: b.Pool != nil, Impaired: b.Impaired(), Suspect: b.Suspect(), Starved: b.starved,
-		Outlier: b.punctuality.outlier, Slowness: int8(2 * math.Max(b.punctuality.slowness(), 0)),
+		Working: b.Pool != nil, Troubles: b.troubles(), Slowness: int8(2 * math.Max(b.punctuality.slowness(), 0)),
 		Unsettling: reading && f.now-b.changed < settleWithin, Rereading: reading && b.willWork(),
-		Sidelined: b.Sidelined(), Finishing: f.isFinishing(b),
+		Finishing:   f.isFinishing(b),
 		SlowTraffic: f.trafficToCompare(b), MeasuredRate: f.measuredRate(b),
 	}
 }

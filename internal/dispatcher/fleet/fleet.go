@@ -56,7 +56,7 @@ type Fleet[B, P any] struct {
 	workSource WorkSource[B, P]
 	placer     *placement.Placer
 	recorded   func() []*wire.BuilderSeen // the ledger's builders, of all cells
-	now        time.Duration              // since the term began
+	now        time.Duration              // since the epoch began
 
 	builders    map[string]*Builder[B, P]
 	roster      []*Builder[B, P] // in order, since maps have none

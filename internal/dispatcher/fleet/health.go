@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -87,12 +88,12 @@ func (f *Fleet[B, P]) SetCacheDown(down bool) { f.cacheDown = down }
 // CacheDown returns what SetCacheDown was told.
 func (f *Fleet[B, P]) CacheDown() bool { return f.cacheDown }
 
-func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage) {
-	state := message.GetState()
-	if b.health.traffic = state.GetTraffic(); len(message.GetPadding()) >= leastPadding {
-		f.hearPadding(b, len(message.GetPadding()))
+func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], said *wire.BuilderMessage) {
+	state := said.GetState()
+	if b.health.traffic = state.GetTraffic(); len(said.GetPadding()) >= leastPadding {
+		f.hearPadding(b, len(said.GetPadding()))
 	}
-	impairment, doubted := state.GetImpairment(), f.tryLink(b, len(message.GetPadding()))
+	impairment, doubted := state.GetImpairment(), f.tryLink(b, len(said.GetPadding()))
 	if doubted {
 		impairment = cmp.Or(impairment, "a step that it was sent did not arrive")
 	}
@@ -104,7 +105,7 @@ func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage)
 			f.ejectOutliers() // before it is sent the same step again
 		}
 	}
-	if rot := message.GetRot(); rot != nil && rot.GetKey() != b.health.rot && len(rot.GetKey()) <= maxRotText {
+	if rot := said.GetRot(); rot != nil && rot.GetKey() != b.health.rot && len(rot.GetKey()) <= maxRotText {
 		b.health.rot = rot.GetKey()
 		// What a step writes for itself cannot be verified, so nothing from a disk that was rotting is trusted.
 		// Since is relative to now, for the proposer to complete. The ledger ignores a key that it has.
@@ -151,13 +152,10 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		p := f.Pool(b.platform.Name, b.image)
 		h, counted := pools[p]
 		if !counted {
-			h.sound, h.widestSound = countElsewhere(p.Elsewhere, func(g *Group) bool { return !g.Impaired })
-			h.impaired, _ = countElsewhere(p.Platform.elsewhere, func(g *Group) bool { return g.Impaired && g.Image == p.Image })
-		}
-		for i := 0; !counted && i < len(p.Members); i++ {
-			if member := p.Members[i]; member.health.impairment == "" {
-				h.sound, h.widestSound = h.sound+1, max(h.widestSound, member.Slots)
-				if f.now < member.health.slowCounts {
+			h.sound, h.widestSound = p.freeOf(message.Impaired, nil)
+			h.impaired, _ = countElsewhere(p.Platform.elsewhere, func(g *Group) bool { return g.impaired() && g.Image == p.Image })
+			for _, member := range p.Members {
+				if !member.Impaired() && f.now < member.health.slowCounts {
 					h.latelySlow++
 				}
 			}
@@ -190,6 +188,6 @@ func (p *Platform[B, P]) HoldsSoundly(need Size) bool {
 	return slices.ContainsFunc(p.Pools, func(pool *Pool[B, P]) bool {
 		return slices.ContainsFunc(pool.Members, func(b *Builder[B, P]) bool {
 			return !b.Impaired() && b.Size().Holds(need)
-		}) || anyElsewhere(pool.Elsewhere, func(g *Group) bool { return !g.Impaired && g.Size().Holds(need) })
+		}) || anyElsewhere(pool.Elsewhere, func(g *Group) bool { return !g.impaired() && g.Size().Holds(need) })
 	})
 }

@@ -3,6 +3,8 @@ package fleet
 import (
 	"log/slog"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
 )
 
 // A failure is refuted when its step then passes on another builder. Flaky tests do that to every builder now and
@@ -47,14 +49,8 @@ func (b *Builder[B, P]) canBeSpared() bool {
 	if b.Pool == nil {
 		return false
 	}
-	working, widest := countElsewhere(b.Pool.Elsewhere, func(g *Group) bool { return !g.Sidelined })
-	replaced := widest >= b.Slots
-	for _, other := range b.Pool.Members {
-		if other != b && !other.Sidelined() {
-			working, replaced = working+1, replaced || other.Slots >= b.Slots
-		}
-	}
-	return replaced && 2*working >= b.Pool.FarmMembers()
+	working, widest := b.Pool.freeOf(message.Sidelined, b)
+	return widest >= b.Slots && 2*working >= b.Pool.FarmMembers()
 }
 
 // NotePassed notes that a step has passed on b. If it had failed on another, then b is no worse than the others.

@@ -50,7 +50,7 @@ func (f *Fleet[B, P]) BeginRollCall() {
 }
 
 // Departed names the builders whose connections to this scheduler closed before the
-// term began. They get the time to reconnect, and no more.
+// epoch began. They get the time to reconnect, and no more.
 func (f *Fleet[B, P]) Departed(names []string) {
 	for _, name := range names {
 		if b := f.builders[name]; b != nil {

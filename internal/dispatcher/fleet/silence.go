@@ -3,6 +3,8 @@ package fleet
 import (
 	"log/slog"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
 )
 
 // A builder speaks four times a second. Silence may mean that it is frozen, or only
@@ -102,17 +104,9 @@ func (f *Fleet[B, P]) Severed(connection Connection, relayed bool) {
 // Once a step has waited longer than a stall could hold it, they are needed, and are spared no more until they have recovered.
 func (f *Fleet[B, P]) spareStarved() {
 	for _, p := range f.Staffed {
-		starved, _ := countElsewhere(p.Elsewhere, func(g *Group) bool { return g.Starved })
-		sound, widestSound := countElsewhere(p.Elsewhere, func(g *Group) bool {
-			return !g.Starved && !g.Suspect && !g.Impaired
-		})
-		for _, b := range p.Members {
-			if b.starved {
-				starved++
-			} else if !b.Suspect() && !b.Impaired() {
-				sound, widestSound = sound+1, max(widestSound, b.Slots)
-			}
-		}
+		fed, _ := p.freeOf(message.Starved, nil)
+		starved := p.FarmMembers() - fed
+		sound, widestSound := p.freeOf(faulty, nil)
 		overdue := starved > 0 && f.workSource.Waited(p) >= starvedSilence
 		for _, b := range p.Members {
 			b.needed = b.starved && (b.needed || overdue)

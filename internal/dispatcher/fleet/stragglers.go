@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
 )
 
 // A run's slowness is the number of doublings from its usual time to its own. A builder's is the mean of its latest
@@ -164,17 +166,12 @@ func (p *punctuality) compare(now time.Duration, pool float64) {
 func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	p.measure(elapsed)
 	members := p.FarmMembers()
-	sound, widestSound := countElsewhere(p.Elsewhere, func(g *Group) bool {
-		return !g.Outlier && !g.Starved && !g.Suspect && !g.Impaired
-	})
 	for _, b := range p.Members {
 		b.punctuality.fade(f.now, elapsed)
 		b.punctuality.compare(f.now, p.slowness)
 		b.Drag = f.dragOf(b)
-		if !b.punctuality.outlier && !b.starved && !b.Suspect() && !b.Impaired() {
-			sound, widestSound = sound+1, max(widestSound, b.Slots)
-		}
 	}
+	sound, widestSound := p.freeOf(faulty|message.Outlier, nil)
 	p.Triable = nil
 	needed := sound < members && f.workSource.Waited(p) >= starvedSilence
 	for _, b := range p.Members {

@@ -514,7 +514,7 @@ var bugs = []bug{
 	},
 	{
 		"loans: no builder, though another cell has one", "internal/dispatcher/borrow.go",
-		"return !t.lent && slices.ContainsFunc(tm.peers,", "return false && slices.ContainsFunc(tm.peers,",
+		"return !t.lent && slices.ContainsFunc(ep.peers,", "return false && slices.ContainsFunc(ep.peers,",
 		severalCells,
 	},
 	{

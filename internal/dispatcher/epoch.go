@@ -8,8 +8,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A term is what all parts of a dispatcher share: the time, the builders, and the way out.
-type term struct {
+// An epoch is what all parts of a dispatcher share: the time, the builders, and the way out.
+type epoch struct {
 	Fleet *fleet.Fleet[builderWork, poolWork]
 
 	config  Config
@@ -26,25 +26,25 @@ type term struct {
 }
 
 // SetLeaderless says that no fact can be recorded for now. No step is stopped then, since its builder would not hear.
-func (tm *term) SetLeaderless(leaderless bool) { tm.leaderless = leaderless }
+func (ep *epoch) SetLeaderless(leaderless bool) { ep.leaderless = leaderless }
 
-func (tm *term) nextSerial() uint64 {
-	tm.serial++
-	return tm.serial
+func (ep *epoch) nextSerial() uint64 {
+	ep.serial++
+	return ep.serial
 }
 
-func (tm *term) nextLeaseName() leaseName { return leaseName{tm.config.Epoch.Term, tm.nextSerial()} }
+func (ep *epoch) nextLeaseName() leaseName { return leaseName{ep.config.Epoch.Term, ep.nextSerial()} }
 
 // propose gives the fact a number, unless it has one, by which the cell knows when it is applied.
-func (tm *term) propose(fact *wire.Fact) {
+func (ep *epoch) propose(fact *wire.Fact) {
 	if fact.GetProposal() == 0 {
-		fact.Proposal = tm.nextSerial()
+		fact.Proposal = ep.nextSerial()
 	}
-	tm.effects.Facts = append(tm.effects.Facts, fact)
+	ep.effects.Facts = append(ep.effects.Facts, fact)
 }
 
 // mayBeRecorded is false if the trace is known to have no entry for a step.
-func (tm *term) mayBeRecorded(id step.ID) bool {
-	entries, err := tm.config.Recorded([]step.ID{id}, 0)
+func (ep *epoch) mayBeRecorded(id step.ID) bool {
+	entries, err := ep.config.Recorded([]step.ID{id}, 0)
 	return err != nil || entries[0] != nil
 }

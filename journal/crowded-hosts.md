@@ -1,0 +1,22 @@
+# Critical steps avoid crowded hosts
+
+**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder. What it gains on a farm is not measured apart.
+
+## The problem
+
+In [a Day on 1,000 builders](day-on-a-farm.md#the-run-at-d33bf127), the p99 was mostly one configure step, which started 1.8 s late and ran 2.75 s too long. The host of its machine took 27% of its time, and every build that inherited its rebuild paid. Nine of the farm's machines lost over a fifth, for minutes on end. The [rule for stragglers](comparing-builders.md) needs a builder to be 2.5 times slower than the pool, so it saw none of that.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Run a late generator twice | Not built. It adds runs without a fault. |
+| Rest such builders | Not built. A fifth of the farm would stand idle, though most steps have 28 s of slack. |
+| Go by each builder's late runs | Built, and taken out. A slow builder then got no critical step, and so no further late runs. Three tests showed that it was never found to be a straggler. |
+| **One more term of placement's estimate, from stolen time and stalls** | Built. It idles no slot, and does nothing where all hosts are alike. |
+
+A builder's *drag* is s ÷ (1 − s), where s is the stolen part beyond a twentieth. After a silence of a second it is a half, for 30 s. A step loses its drag times its usual time and 0.2 s, of which at most 2 s count. So at 27% a configure step would rather fetch for 0.56 s elsewhere. Those three numbers are guesses.
+
+Steal comes from `/proc/stat`, for the whole machine, since one idle core says little. An idle builder used to look at nothing, and those are just the candidates, so it now looks every 5 s.
+
+**A wrong guess:** that it was enough to draw more candidates when all of the usual ones drag. The emptiest builder was calm but full of bookings, so links still went to crowded hosts. Now more are drawn when any drags, until a calm one comes up.
