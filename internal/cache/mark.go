@@ -17,8 +17,9 @@ import (
 const (
 	// suggestWait is how long an uploader tries to hand in its suggestion.
 	suggestWait = 250 * time.Millisecond
-	// markWait is how long a proof's last questions and its marks wait for a node.
-	markWait = time.Second
+	// markPatience is the lull after which a proof's last questions and its marks do without a node. A limit on their
+	// whole time would have a busy node throw away every proof that it has finished.
+	markPatience = 5 * time.Second
 )
 
 var errRestarted = errors.New("a cache node has restarted since it gave a receipt")
@@ -62,13 +63,18 @@ func (c *Client) Mark(ctx context.Context, trees []content.Digest) error {
 	}
 	stamp := min(proof.Period(), cmp.Or(content.TermsOf(ctx).Backdate, proof.Period()))
 	request := &wire.MarkRequest{Digests: wire.PackDigests(proof.Trees), Period: uint32(stamp)}
-	ctx, cancel := context.WithTimeout(ctx, markWait)
-	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, n := range nodes {
-		if !n.suspect.Load() { // repair carries marks to those that miss them
-			calls.Go(func() { _, _ = wire.NewCachePeerClient(n.connection).Mark(ctx, request) })
+		mark := func() { // repair carries marks to those that miss them
+			ctx, cancel := n.whileMoving(ctx, markPatience)
+			defer cancel()
+			_, _ = wire.NewCachePeerClient(n.connection).Mark(ctx, request)
+		}
+		if n.suspect.Load() { // it may be the only one with the trees, but is not waited for
+			go mark()
+		} else {
+			calls.Go(mark)
 		}
 	}
 	return nil
@@ -76,16 +82,15 @@ func (c *Client) Mark(ctx context.Context, trees []content.Digest) error {
 
 // confirm does for a proof what the ledger does for a build: it shows that no node has lost a copy before the second was made.
 func confirm(ctx context.Context, nodes []*node, receipts []content.Receipt) error {
-	ctx, cancel := context.WithTimeout(ctx, markWait)
-	defer cancel()
 	receipts, consistent := content.MergeReceipts(receipts)
 	for _, receipt := range receipts {
 		i := slices.IndexFunc(nodes, func(n *node) bool { return n.name == receipt.Node })
 		if i < 0 {
 			return errOutdated
 		}
+		ctx, cancel := nodes[i].whileMoving(ctx, markPatience)
 		response, err := nodes[i].Has(ctx, &wire.HasRequest{Receipt: true})
-		if err != nil {
+		if cancel(); err != nil {
 			return err
 		}
 		consistent = consistent && response.GetIncarnation() == receipt.Incarnation

@@ -18,3 +18,11 @@
 
 The harness's wait for a synced cluster failed at once if `status` exited with 69, which that does after 10 s without an answer. So each test that restarts all schedulers asserted that they start within 10 s.
 With five copies of one test on three cores of an overloaded machine, they once took 16 s, for no reason that the logs show. Cache nodes were as late, which points at the disk. That exit now counts as "not yet", within the wait's own limit.
+
+## The cache node's tests, and marks
+
+One run of that package failed at a load of 500, and its log is lost. With 30 busy loops and 16 tests at once on three cores, three tests waited in vain for trees to be marked.
+The product had two faults that fit. A finished proof had one second for all its last questions, and was thrown away after that. And its marks skipped every node that had lately been slow, even if that was the only one.
+So under overload, uploads lost their marks just when they needed them. Nothing wrong could come of it. Both calls now give up only after a lull, and a slow node gets its marks without being waited for.
+
+The case of a paused holder failed once too, with three cells, and its message is lost. It then passed 54 runs, 36 of them beside 24 or 30 busy loops on three cores, and 24 with other delays. Its cause is unknown.

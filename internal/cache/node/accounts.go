@@ -27,12 +27,19 @@ const (
 type accounts struct {
 	log    *additions.Log
 	room   func() shares.Room
-	adders *memo.Table[string] // of recent blobs
-	swept  content.Period      // the last horizon
+	adders *memo.Table[adder] // of recent blobs; changes hold mu
 
 	mu      sync.Mutex
-	tally   shares.Tally // of the log, and of the writes that are under way
-	pending int64        // counted, and not yet on the disk
+	tally   shares.Tally   // of the log, and of the writes that are under way
+	swept   content.Period // the last horizon
+	pending int64          // counted, and not yet on the disk
+}
+
+// An adder is the user who has added a blob.
+type adder struct {
+	user   string
+	logged bool
+	swept  content.Period // by the time that it was logged. A later collection may have taken the blob
 }
 
 func openAccounts(files vfs.FS, nodeDir string, room func() shares.Room) *accounts {
@@ -40,7 +47,7 @@ func openAccounts(files vfs.FS, nodeDir string, room func() shares.Room) *accoun
 	log, byUser := additions.Open(files, nodeDir)
 	a := &accounts{
 		log: log, room: room,
-		adders: memo.New(addersBytes, func(user string) int64 { return slotBytes + int64(len(user)) }),
+		adders: memo.New(addersBytes, func(a adder) int64 { return slotBytes + int64(len(a.user)) }),
 	}
 	for user, bytes := range byUser {
 		a.tally.Add(user, bytes)
@@ -76,10 +83,10 @@ func (a *accounts) sweep(horizon content.Period, held func(content.Digest) bool)
 		for user, bytes := range lost {
 			tally.Add(user, -bytes)
 		}
+		if err == nil {
+			a.swept = horizon
+		}
 	})
-	if err == nil {
-		a.swept = horizon
-	}
 	return err
 }
 
@@ -103,21 +110,28 @@ func (a *accounts) largest(few int) map[string]int64 {
 
 // remember notes who has added a blob.
 func (a *accounts) remember(digest content.Digest, user string) {
-	if user != "" {
-		a.adders.Replace(digest, user)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if user != "" && !a.isLogged(digest) {
+		a.adders.Replace(digest, adder{user: user})
 	}
+}
+
+// isLogged needs the lock. It may not know.
+func (a *accounts) isLogged(digest content.Digest) bool {
+	known, _ := a.adders.Get(digest)
+	return known.logged && known.swept == a.swept
 }
 
 // adderOf returns "" if it is not remembered.
 func (a *accounts) adderOf(digest content.Digest) string {
-	user, _ := a.adders.Get(digest)
-	return user
+	known, _ := a.adders.Get(digest)
+	return known.user
 }
 
 // record counts blobs that no charge has, and that have been stored.
 func (a *accounts) record(user string, stamp content.Period, blobs []additions.Blob) {
 	c := charge{accounts: a, user: user, stamp: stamp, blobs: blobs}
-	a.change(func(tally *shares.Tally) { tally.Add(user, additions.Sum(blobs)) })
 	_ = c.end(nil)
 }
 
@@ -161,12 +175,22 @@ func (c *charge) add(bytes int64, store func() error) error {
 	}
 }
 
-// end returns err. It logs the charge, or takes it back if the write has failed.
+// end returns err. It logs the charge, but takes back that of a write which has failed, and that of each blob which
+// another write has brought meanwhile.
 func (c *charge) end(err error) error {
-	if err != nil {
-		c.accounts.change(func(tally *shares.Tally) { tally.Add(c.user, -c.bytes) })
-	} else if c.user != "" && len(c.blobs) > 0 {
-		_ = c.accounts.log.Add(c.user, c.stamp, c.blobs) // keepSaved tells of such a disk
+	a := c.accounts
+	var own []additions.Blob
+	a.change(func(tally *shares.Tally) {
+		for _, blob := range c.blobs {
+			if err == nil && c.user != "" && !a.isLogged(blob.Digest) {
+				own = append(own, blob)
+				a.adders.Replace(blob.Digest, adder{c.user, true, a.swept})
+			}
+		}
+		tally.Add(c.user, additions.Sum(own)-c.bytes)
+	})
+	if len(own) > 0 {
+		_ = a.log.Add(c.user, c.stamp, own) // keepSaved tells of such a disk
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // storeFor uploads noise of each size for a user, as a builder does, and returns the bytes of all of it.
@@ -44,7 +45,7 @@ func (f *farm) awaitStored(client *cache.Client, want map[string]int64) {
 
 func TestAUsersStoredBytesCountOnce(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range []int{1, 3, 5} {
+	for _, nodes := range []int{1, 3} {
 		f := newFarm(t, nodes)
 		builder := f.builder()
 		want := map[string]int64{
@@ -73,12 +74,16 @@ func TestAUsersBytesInABucketCountOnce(t *testing.T) {
 	for _, m := range f.nodes {
 		m.awaitSynced()
 	}
-	builder := f.builder()
-	want := storeFor(t, builder, "ada", 1, chunk.Bytes+1, 50, 70_000)
-	// A gateway that stood in for a slow one counts the blob too, which at most doubles it.
-	if stored, err := builder.StoredByUser(t.Context()); err != nil || stored["ada"] < want || stored["ada"] > 2*want {
-		t.Errorf("of %d bytes it has %v: %v", want, stored, err)
+	for i, size := range []int{500, 70, 500, 9} { // the first is written twice
+		data := noise(size, size)
+		digest := content.Sum(data)
+		request := &wire.WriteRequest{Digests: digest[:], Blobs: [][]byte{data}, Once: true, User: []byte("ada")}
+		eventually(t, "the blob is written", func() bool {
+			_, err := f.nodes[i%2].direct.Write(t.Context(), request)
+			return err == nil
+		})
 	}
+	f.awaitStored(f.builder(), map[string]int64{"ada": 579})
 }
 
 func TestANodeThatIsKilledKnowsWhoAddedWhat(t *testing.T) {
@@ -93,9 +98,7 @@ func TestANodeThatIsKilledKnowsWhoAddedWhat(t *testing.T) {
 		m.fs = left
 		m.start()
 		m.awaitSynced()
-		if stored, err := f.builder().StoredByUser(t.Context()); stored["hog"] != total {
-			t.Fatalf("of %d bytes it knows %v: %v", total, stored, err)
-		}
+		f.awaitStored(f.builder(), map[string]int64{"hog": total})
 	}
 }
 

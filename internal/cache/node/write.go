@@ -69,7 +69,7 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		blobs[i].Size = int(size)
 	}
 	for _, blob := range blobs {
-		if !n.counted(content.Ref{Digest: blob.Digest, Size: int64(blob.Length())}) {
+		if n.store == nil || !n.store.Has(content.Ref{Digest: blob.Digest, Size: int64(blob.Length())}) {
 			charge.begin(blob.Digest, int64(len(blob.Data)))
 		}
 	}
@@ -82,14 +82,6 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 		return nil, toStatus(err)
 	}
 	return n.receipt(period), nil
-}
-
-// counted reports whether a blob is known to be there. It is not worth a question to a bucket.
-func (n *node) counted(ref content.Ref) bool {
-	if n.store == nil {
-		return n.accounts.adderOf(ref.Digest) != ""
-	}
-	return n.store.Has(ref)
 }
 
 // fitInBatch reports whether those can be the sizes of a write's blobs. It bounds the work of unpacking them.
