@@ -6,7 +6,7 @@ Few of those runs can have waited. A time at which the supervisor could not look
 
 **The choice.** A wait for a served file is an uninterruptible sleep, and a guarded builder already has a program on `sched_switch`. With a second on `sched_waking`, the kernel adds up those sleeps for each step (`sandbox/intruders/sleeps.go`). If the sum is under a second, it takes the place of all that the supervisor has guessed about files. Otherwise the guess stands, since the sum also has waits for a lock or for a child's `exec`.
 
-The bound is not used for a step that is traced, since that can wait for a file through its tracer. Nor is it for one on disk, or one in which a thread with an id above 255 has slept so.
+The bound is not used for a step that is traced, since that can wait for a file through its tracer. Nor is it for one on disk, or one in which a thread of its own with an id above 255 has slept so.
 
 The supervisor now ends a run early only for waits that it has seen. A run that is void for its blind times goes on to its end, like any other that was held up.
 
@@ -34,7 +34,13 @@ Sixteen runs of that Day's base build were void for their files. A whole cluster
 Every Go program reads that file as it starts. Cold builders make all their cells at once, with a dozen mounts each, and are late with their pulses for the same reason. So these steps were probably blamed for a server that they had never asked. None waited long enough here to be void.
 
 The sum now leaves out a sleep that no kill can end, in a `read` of a file of `/proc`. Such a call can wait for a server only through a fault on a mapped file, and a kill can end that. Names of the kernel's functions would have told more exactly, but they differ between kernels, and would not have mended the sum.
-`TestAWaitForTheMachinesMountsIsNoWaitForTheBuilder` fails without it.
+`TestAWaitForTheMachinesMountsIsNoWaitForTheBuilder` fails without it. A Day at `2fffa51c`, which lacked this, voided three compiles of one builder at one instant. Compiles have no served inputs, so that fits.
+
+The supervisor now also reads the kernel's record before it looks at a timed step's threads, and looks only if one is in a sleep that counts. So it blames no such wait on a step whose sum is large for other reasons. That also spares an overloaded supervisor those looks, which had been 0.19 of its 1.48 ms a step with 400 slots on four cores. The gain was not measured.
+
+Under a low limit of memory the sum had never served. Such a step has [a witness](bugs/held-sysinfo.md), whose id is above 255 and which sleeps while it starts the step. Threads of init are now left out.
+
+**A step can still wait for its builder.** It asks the file server for each part of its root and of its large inputs that the kernel has not cached. Reading all that before the start would take a whole system image. Doing it only for a link's inputs would move the reading out of the step's own time and into its staging. In those overloaded runs, no link was seen waiting for a server that was over 0.2 s late, so it was not built.
 
 ## Waits that are cut short
 

@@ -26,6 +26,7 @@ type holdups struct {
 	tracer        *tracerWaits // nil unless it is traced
 	lowering      *lowering    // nil unless it is lowered
 	timed         bool         // see request.isTimed
+	mayBeBlocked  func() bool  // by the kernel's word, which is far cheaper than a look at each thread
 
 	mutex      sync.Mutex
 	watch      *watch
@@ -43,6 +44,7 @@ type holdups struct {
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
 func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, filter stepFilter) *holdups {
 	h := &holdups{init: c.procDir, looked: waits.Now(), timed: r.isTimed(s.Guarded)}
+	h.mayBeBlocked = func() bool { return !h.timed || s.peephole.MayBeBlocked(c.namespace) }
 	if filter.listens {
 		h.tracer = s.watchTracer(filter.witnessed)
 	}
@@ -110,7 +112,7 @@ func (h *holdups) lookAtServers(round waits.Span) {
 	before, dragged := h.blocked, h.dragged
 	h.blocked, h.dragged = nil, false
 	late, slow := slices.ContainsFunc(h.pulses, (*pulse).isLate), h.views != nil && h.views.took() >= leastWait
-	if !late && !slow {
+	if !late && !slow || !h.mayBeBlocked() {
 		return
 	} else if h.blocked = h.blockedThreads(); len(h.blocked) == 0 {
 		return

@@ -20,6 +20,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cilium/ebpf"
+
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
@@ -28,6 +30,7 @@ import (
 type settings struct {
 	Config
 	Kernel    bpf.Layout // if guarded
+	Sleeps    ebpf.MapID // likewise: see intruders.Peephole
 	CgroupDir string
 	RealTime  bool // the supervisor may be raised to that at any time
 }

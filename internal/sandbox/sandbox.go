@@ -113,6 +113,9 @@ func (s *Sandbox) configure(config Config) (err error) {
 		}
 		s.counter, _ = intruders.Open() // CanGuard has tried that
 		s.config.Kernel = s.counter.Layout
+		if s.config.Sleeps, err = s.counter.TableID(); err != nil {
+			return err
+		}
 	} else {
 		s.exits, _ = intruders.Connect() // or else only the census looks for kills
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/lookups"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/sandbox/volume"
@@ -49,6 +50,7 @@ type supervisor struct {
 	machine    machineUse
 	processors processors
 	log        *lookups.Log // nil unless guarded
+	peephole   intruders.Peephole
 	ownPeak    atomic.Int64 // of memory, when it was last read
 	pauses     pauseCounter
 	views      *pulse
@@ -103,6 +105,7 @@ func (s *supervisor) isolate() (files []int, err error) {
 	}
 	if s.Guarded {
 		s.log = lookups.New(s.Kernel, namespaceOf("self", "pid"), tracer.Logged())
+		s.peephole = intruders.OpenPeephole(s.Sleeps)
 	}
 	if files, err = s.enterRoot(); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
@@ -148,8 +149,13 @@ func parentOf(pid int) (parent int) {
 }
 
 func TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap(t *testing.T) {
-	isNotHeldUpByAGap(t, `exec perl -e '$SIG{WINCH} = sub { exit 1 };
-		warn "ready\n"; select undef, undef, undef, 0.01 while 1'`)
+	for name, limits := range map[string]sandbox.Limits{"alone": {}, "with a witness": {MemoryBytes: 500 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			isNotHeldUpByAGap(t, limits, `exec perl -MPOSIX -e '
+				sigaction 28, POSIX::SigAction->new(sub { exit 1 }, POSIX::SigSet->new, SA_RESTART);
+				warn "ready\n"; select undef, undef, undef, 0.01 while 1'`)
+		})
+	}
 }
 
 // Three processes read their mounts until each has slept for half a second, while the test keeps the lock busy.
@@ -166,7 +172,8 @@ func TestAWaitForTheMachinesMountsIsNoWaitForTheBuilder(t *testing.T) {
 			}
 		}
 	})
-	isNotHeldUpByAGap(t, `exec perl -e 'sub text { open my $file, "/proc/" . shift; sysread $file, $text, 4096; $text }
+	isNotHeldUpByAGap(t, sandbox.Limits{}, `exec perl -e '
+		sub text { open my $file, "/proc/" . shift; sysread $file, $text, 4096; $text }
 		sub asleep { ($ran, $queued) = split " ", text "self/schedstat"; text("uptime") - ($ran + $queued) / 1e9 }
 		fork or do { $0 = "reader"; $end = 0.5 + asleep; text "self/mountinfo" while asleep() < $end && time < $^T + 20; exit }
 		for 1..3; 1 while wait > 0; $SIG{WINCH} = sub { exit 1 };
@@ -174,8 +181,8 @@ func TestAWaitForTheMachinesMountsIsNoWaitForTheBuilder(t *testing.T) {
 }
 
 // isNotHeldUpByAGap takes a script whose perl prints when it is ready, and ends at SIGWINCH.
-func isNotHeldUpByAGap(t *testing.T, script string) {
-	r := guarded.newRig(t, 1<<30)
+func isNotHeldUpByAGap(t *testing.T, limits sandbox.Limits, script string) {
+	r := guarded.openRig(t, Config{CacheBytes: 1 << 30, Limits: limits})
 	isHeldUp := func(meanwhile func(step int)) (held bool) {
 		var first sync.Once
 		meddle := func() {

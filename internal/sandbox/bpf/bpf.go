@@ -34,6 +34,7 @@ type Layout struct {
 
 	Group, Limits int32 // task->signal->rlim
 	Pending       int32 // task->pending.signal
+	Leader        int32 // task->group_leader
 }
 
 // ReadLayout asks the running kernel, which is slow the first time.
@@ -80,7 +81,7 @@ func readLayout() (Layout, error) {
 		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"), State: at("task_struct", "__state"),
 
 		Group: at("task_struct", "signal"), Limits: at("signal_struct", "rlim"),
-		Pending: at("task_struct", "pending") + at("sigpending", "signal"),
+		Pending: at("task_struct", "pending") + at("sigpending", "signal"), Leader: at("task_struct", "group_leader"),
 	}
 	l.Namespace, l.NumberBytes = member("upid", "ns")
 	return l, err

@@ -50,6 +50,32 @@ func (s *sleeps) total() time.Duration {
 	return time.Duration(s.Ended)
 }
 
+// A Peephole lets a supervisor see the sleeps that its builder's Counter follows.
+type Peephole struct{ table *ebpf.Map }
+
+// TableID is for OpenPeephole.
+func (c *Counter) TableID() (ebpf.MapID, error) {
+	info, err := c.shared.Table.Info()
+	if err != nil {
+		return 0, err
+	}
+	id, _ := info.ID() // every kernel that can guard has one
+	return id, nil
+}
+
+// OpenPeephole returns one that sees nothing if the kernel refuses.
+func OpenPeephole(id ebpf.MapID) Peephole {
+	table, _ := ebpf.NewMapFromID(id)
+	return Peephole{table}
+}
+
+// MayBeBlocked is false only if no thread of a step is now in a sleep of the kind that a file causes.
+func (p Peephole) MayBeBlocked(step uint32) bool {
+	var r row
+	return p.table == nil || p.table.Lookup(step, &r) != nil ||
+		r.Sleeps.Untimed != 0 || r.Sleeps.Began != [timedThreads]uint64{}
+}
+
 // fallsAsleep is for sched_switch. It ends the program if the last task begins such a sleep.
 func (l layout) fallsAsleep(table *ebpf.Map) code {
 	return slices.Concat(
@@ -58,7 +84,11 @@ func (l layout) fallsAsleep(table *ebpf.Map) code {
 		code{asm.Mov.Imm(asm.R0, 0), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord)}, // see total
 		l.unlessLockedOutOfProc(), code{
 			asm.FnKtimeGetNs.Call(), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord), asm.Ja.Label("end"),
-			asm.StoreImm(bpf.Row, untimedAt, 1, asm.Word).WithSymbol("untimed"), asm.Ja.Label("end"),
+			bpf.Argument(bpf.Task, 1).WithSymbol("untimed"),
+		},
+		// Init's witness has a high id, and is no thread of the step's.
+		bpf.Read(bpf.Task, bpf.Task, l.Leader, asm.DWord), l.ToNamespace(), code{
+			asm.JEq.Imm(bpf.Spare, 1, "end"), asm.StoreImm(bpf.Row, untimedAt, 1, asm.Word), asm.Ja.Label("end"),
 			asm.Mov.Imm(asm.R0, 0).WithSymbol("awake"),
 		})
 }
