@@ -179,6 +179,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Room for a repeat](room-for-a-repeat.md) | How a step that starved its builder gets a run that can count |
 | [Urgent transfers](urgent-transfers.md) | They go to a spare owner from the start, and writes that can wait leave the disk idle. |
 | [Fetching twice](fetching-twice.md) | A budget bounds the bytes that a reader gets twice, and a builder blames only its own link. |
+| [The roofline of a step](roofline-of-a-step.md) | Why no new design for inputs would meet the targets for trivial steps and for Small Day |
 | [Timing sleeps](timing-sleeps.md) | How a guarded builder knows that a step did not wait for its files |
 | [Reading ahead](reading-ahead.md) | Who brings the large inputs of a booked step into the kernel, and when |
 | [Untouched copies](untouched-copies.md) | How a guarded builder knows that a step only read its inputs |
