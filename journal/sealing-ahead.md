@@ -26,7 +26,7 @@ On 1,000 builders, sealing configure's recipe still took 73 ms on average. The r
 Most commits leave the text as it was. So the seal of the sample now notes each answer that it got about a file or directory (`outputs/rehearsal.go`). If the generator writes the same bytes, and its files give the same answers, that seal is the result. Anything else falls back on the real seal.
 Checking that the step wrote nothing but its recipe would have been simpler, but real generators also write logs and caches.
 
-`BenchmarkGeneratedRecipe/long` on one core of a busy machine, side by side, took 11.8, 12.6 and 13.0 ms to seal without this, and 4.5, 4.9 and 5.1 ms with it. That has one generator at a time, and cheap pages.
+`BenchmarkGeneratedRecipe/long` on one core of a busy machine, side by side, took 11.8, 12.6 and 13.0 ms to seal without this, and 4.5, 4.9 and 5.1 ms with it. That has one generator at a time, and cheap pages. In the next run on a farm, at `9893a1d4`, sealing took 7 ms on average. Its builders had a core each, so not all of that gain is from here.
 
 `TestARehearsalServesOnlyIfTheRunLeftTheSame` has 14 cases.
 
