@@ -33,6 +33,8 @@ const (
 	// rehostInterval is the least time between two moves that only even out the schedulers. It is short, since
 	// a leader that starts before its followers have caught up takes all cells.
 	rehostInterval = time.Second
+	// recovery is how long a leader that has inherited builds makes no such move. Their wants are stated again first.
+	recovery = 10 * time.Second
 	// largeGroup is the fewest schedulers that leave two for each job, beside the leader.
 	largeGroup, fewestHosts = 5, 2
 	// In such a group one scheduler in hostsPart hosts cells, which is about their part of all the work.
@@ -182,7 +184,7 @@ func (l *Leader) checkHosts() {
 			whole = false // the other end may stay
 		}
 	}
-	if l.now%rehostInterval == 0 && l.config.HostFor == nil && l.isSteady() {
+	if l.now%rehostInterval == 0 && l.now >= l.recoveredAt && l.config.HostFor == nil && l.isSteady() {
 		l.rehost()
 	}
 }
@@ -199,15 +201,20 @@ func (l *Leader) isHeard(name string) bool {
 	return e != nil && e.serves() && l.now-e.heard < hostPatience
 }
 
-// rehost moves one cell, if its host should have none, or has two more than another. On an idle farm it moves all such.
+// rehost moves one cell whose host should have none, or else one whose host has two more than another. On an idle
+// farm it moves all such.
 func (l *Leader) rehost() {
 	if slices.ContainsFunc(l.hosts(), l.isSilent) { // it may only have stalled, and its cells would move twice
 		return
 	}
 	hosts := l.hostsAmong(l.hosts())
-	for number, c := range l.cells.all {
-		better, unfit := l.chooseHost(number), !slices.Contains(hosts, c.Host)
-		if better != c.Host && (unfit || l.hostedBeside(number, better) < l.hostedBeside(number, c.Host)) {
+	for _, evening := range []bool{false, true} {
+		for number, c := range l.cells.all {
+			better := l.chooseHost(number)
+			uneven := evening && l.hostedBeside(number, better) < l.hostedBeside(number, c.Host)
+			if c.stream == nil || better == c.Host || slices.Contains(hosts, c.Host) && !uneven {
+				continue
+			}
 			slog.Info("moving a cell", "cell", number+1, "from", c.Host, "to", better)
 			if l.replace(number); !l.isIdle() {
 				return

@@ -106,6 +106,8 @@ type Leader struct {
 	cells    cells
 	division division
 	bars     map[string]bar // by scheduler: until when it gets no cell, since it has lost one
+	// recoveredAt is the time from which cells may be moved only to even out the schedulers.
+	recoveredAt time.Duration
 
 	evaluators []*Evaluator // one for each scheduler that has connected; in order, since maps have none
 	unassigned []*Build     // the line of those that wait for an evaluator. Some may need none by now
@@ -150,6 +152,9 @@ func (l *Leader) Resume() {
 	told := message.ToldFailures{}
 	for _, record := range l.inherited {
 		l.unassigned = append(l.unassigned, l.activate(record, true, told.Of(record)))
+	}
+	if len(l.inherited) > 0 {
+		l.recoveredAt = recovery
 	}
 	l.inherited = nil
 	l.heedFloor()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
 )
 
 // playCells is play for a farm with so many cells, on the schedulers that the leader chooses.
@@ -174,5 +176,29 @@ func TestInALargeGroupTwoFollowersHostTheCellsAndTheOthersEvaluate(t *testing.T)
 		after, _ := c.running()
 		c.demand(slices.Equal(before, after), "cells have moved for the sake of the scheduler that came back")
 		c.expectAll(orders)
+	})
+}
+
+func TestAHostThatComesToLeadPassesOnOnlyItsOwnCellsOnceTheBuildsHaveRecovered(t *testing.T) {
+	t.Parallel()
+	five := threeBuilders
+	five.schedulers, five.builders = 5, 4
+	playCells(t, 4, five, func(c *cluster) {
+		settled := func() bool { return len(c.hostsOfCells()) == 2 && c.hostsOfCells()[c.leader()] == 0 }
+		c.await("two hosts", time.Minute, settled)
+		c.workload.shortest = 40 * time.Second
+		o := c.order(c.workload.around(c.workload.steady, source), false)
+		c.await("a step", time.Minute, func() bool { return len(c.checker.starts) > 0 })
+		before, _ := c.running()
+		old, heir := c.leader(), before[len(before)-1].self
+		old.life.post(func(r *replica.Replica) { r.Election.GiveWay(heir.id) })
+		c.await("the hand-over", time.Minute, func() bool { return c.leader() == heir })
+		c.wait(5 * time.Second)
+		c.demand(!slices.ContainsFunc(before, func(life *cellLife) bool { return life.ended }), "a cell has moved at once")
+		c.await("two other hosts", time.Minute, settled)
+		for _, life := range before {
+			c.demand(life.ended == (life.self == heir), "a cell has moved that could have stayed")
+		}
+		c.expectAll([]*order{o})
 	})
 }
