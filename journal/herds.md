@@ -73,9 +73,11 @@ A Day with stand-ins gave the hints and wants of one cell: 294 last steps and 1,
 | A bulky step's first want ends its booking for all builds | 41; 32 | 82; 244 | yes |
 | Neighbours on a machine count an eighth as much once the step starts | 33; 21 | 81; 241 | yes |
 | Both of those | 33; 21 | 80; 227 | |
-| Sharing a core counts a quarter too | 21; 21 | 80; 227 | no: steps without a booking then wait for a full builder |
+| Sharing a core counts a quarter too, since files are now read ahead | 21; 21 | 80; 227 | yes, as a third |
 | Links' bookings consider eight more builders, or discount fetching more | 22; 21 with the row above | 78; 212 | no |
 
 So the last step was leaving a builder that had its inputs, for fear of a neighbour that had long finished fetching. It also took the other builds' parts in its own booking for a rival.
 
 Links did not move. Most of their wait is that a herd's variants of one link share a booking, and then a core. Giving each its own would fetch up to 30 MB more for each, from cache nodes that are already the busiest part.
+
+The last step's tail is a builder whose turn to fetch has not come when the step does. A farm at 7 builds a second showed that: its slowest builds staged the last step for 0.9 s. Letting it share a core with one that has the inputs took the model's p99 from 1.06 s to about 0.1 s. That is wrong for a step that computes for long, and the dispatcher cannot tell those apart.

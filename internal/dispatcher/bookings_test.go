@@ -136,8 +136,10 @@ func TestAHerdSpreadsOverMachines(t *testing.T) {
 		b.state.Machine = uint64(1000 + i/f.perMachine)
 		f.Want("earlier", []step.Want{linkOfBuild(1000+i, 1)})
 		f.flush()
+		f.Fleet.Drain(b.name) // so that the next step does not wait for it
 	}
 	for _, b := range f.builders {
+		f.Fleet.Undrain(b.name)
 		b.state.Slots = 32
 		f.succeed(b)
 	}
@@ -197,4 +199,21 @@ func TestABulkyStepThatBuildsShareGoesToItsBookingAtTheFirstWant(t *testing.T) {
 	if f.flush(); !told[f.busyBuilder()] {
 		t.Errorf("it runs on %s, which has not fetched for it", f.busyBuilder().name)
 	}
+}
+
+func TestABulkyStepSharesACoreRatherThanFetchHalfOfItsInputs(t *testing.T) {
+	f := newFarm(t)
+	warm, half := f.addBuilder("warm", 32), f.addBuilder("half", 32)
+	f.Fleet.Drain(warm.name)
+	earlier := linkOfBuild(0, 0)
+	earlier.Inputs = earlier.Inputs[:150]
+	f.submit("earlier", "u", earlier)
+	f.succeed(half)
+	f.Fleet.Undrain(warm.name)
+	f.Fleet.Drain(half.name)
+	f.submit("first", "u", linkOfBuild(1, 0))
+	f.Fleet.Undrain(half.name)
+	f.pass(3 * time.Second)
+	f.submit("second", "u", linkOfBuild(2, 0))
+	f.wantRunning(map[*builder]int{warm: 2})
 }

@@ -28,6 +28,9 @@ const (
 	meetingOdds = 4
 	// lightCrowding is what a step with small inputs loses on a core that a bulky one has.
 	lightCrowding = 200 * time.Millisecond
+	// readingShare says how much cheaper reading large files is than fetching them. It was measured as 2.4 for files
+	// that had just come, and as 7.5 for those that had been read ahead.
+	readingShare = 3
 	// warmShare says how much cheaper a step's own staging and sealing are than fetching its inputs.
 	warmShare = 16
 )
@@ -174,12 +177,13 @@ func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
 }
 
 // crowding returns what s loses, and makes others lose, if bulky steps have all of b's cores. Two bulky ones on a core
-// lose as much between them as a fetch takes. Those that are booked count too, since they tend to be ready together.
+// lose as much between them as reading their inputs takes. Those that are booked count too, since they tend to be
+// ready together.
 func (p *Placer) crowding(s *Step, b *Builder) time.Duration {
 	if !s.bulky() {
 		return lightCrowding * time.Duration(b.bulkyRuns/max(b.Cores, 1))
 	}
-	return p.timeToFetch(&Builder{}, s.large)*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)/fetchedShare
+	return p.timeToFetch(&Builder{}, s.large/readingShare)*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)/fetchedShare
 }
 
 // neighbourCost returns what a bulky step loses to those of the other builders on b's machine, over its fetching and
