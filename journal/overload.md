@@ -31,6 +31,8 @@ At first a wait of 0.2 s for 1.5 s set the window, and it stayed for 30 s. On se
 
 Now it takes 0.5 s for 2.3 s, which is longer than a lagging host keeps its cell. And a window lasts only for as long again as waits have. A real overload has built up many seconds of waits by the time that the window bites, so it keeps its window. In the model that carries 0.96 of the capacity, with a longest wait of 1.9 s after the first minute.
 
+One run before that change had a leader and one follower on a core each, `--part 0.25`, and 16 builds a second. The follower was what was full. The window was never set, and the evaluators' line did all the refusing. Accepted builds added 2.6 s at the median and 6.7 s at p99, and it recovered in 2 s. That line counts builds, of which most are heirs with little to do, so it is a poor measure of time. No quiet machine has run the overload at full size.
+
 I also tried to shrink faster the longer the wait is. At up to 4% a second the model's longest wait was 5.4 s, and at 6% it was 9.4 s. The window then falls too far, lapses in the calm that follows, and lets in another flood.
 
 ## Moving builds made it worse

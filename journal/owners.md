@@ -42,6 +42,18 @@ A new leader means new owners, and each shard states all its wants to them, thou
 | The owner outlasts the leader | It saves the restating and the timings. But the shard must check its copy of the ledger against each new leader, while cells go on answering with entries that the copy has yet to apply. It must also end the builds whose end was told to nobody. Not built. |
 | **A cell keeps the successes of a build without an owner, and the new owner joins every build at once** | It takes a dozen lines. The restating then only finds the answers that were on their way when the stream broke. |
 
+These are single runs of `load stand-in-part --part 0.025 --rate 30 --time-scale 0.25 --slots 400`, with five schedulers and four cells, all on four shared cores. About 200 builds of 1,000 steps were in flight, so they show only the fixed delays. No step started again.
+
+| fault | added p50; p99 of the builds in flight, s |
+| --- | --- |
+| the leader is killed | 0.27; 0.66 |
+| the leader is paused | 0.35; 0.85 |
+| a host of two cells is killed | 0.24; 0.37 |
+| such a host is paused | 0.27; 0.73 |
+| all schedulers restart | 0.39; 1.66 |
+
+**With 2,000 in flight there is still no figure.** One run paused the leader under 2,255 such builds, but other work had taken most of those cores, and clients already needed seconds to upload. The p99 was 10.7 s, and 295 steps started again, since one builder was silent for 4 s after its cell had been moved. That did show a fault of mine: the new leader had been a host, and began to move cells 1.4 s into its term, first one that could have stayed. It now waits 10 s, and moves its own first.
+
 ## What a watcher costs
 
 A cell keeps each build's count of running steps anyway. It finds those that are storing by one walk in each tick, over the few steps that are. That is less than a second count in every waiter would cost. Starts are noted only for builds that somebody follows. So a loop does one comparison for each build in each tick, and one append for each start. I did not time a watcher by itself.
