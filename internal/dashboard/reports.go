@@ -1,8 +1,8 @@
 package dashboard
 
 import (
-	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -53,7 +53,7 @@ func loadReports(ctx context.Context, farm *client.Client, reports content.Ref) 
 		case isXML:
 			var data []byte
 			if data, err = readSmall(ctx, farm, entry.Ref); err == nil {
-				cases = appendCases(cases, data)
+				cases = append(cases, view.read(entry.Name, data)...)
 			}
 		default:
 			var members []content.Entry
@@ -68,8 +68,12 @@ func loadReports(ctx context.Context, farm *client.Client, reports content.Ref) 
 	return view, nil
 }
 
-func appendCases(cases []testCase, report []byte) []testCase {
-	for _, c := range junit.Read(bytes.TrimPrefix(report, []byte("\ufeff"))) {
+func (v *reportsView) read(file string, report []byte) (cases []testCase) {
+	read, err := junit.Read(report)
+	if err != nil {
+		v.Problem = fmt.Sprintf("%s is damaged, so some of its cases may be missing here: %s.", name(file), reasonOf(err))
+	}
+	for _, c := range read {
 		row, verdict := testCase{Class: c.Attribute("classname"), Name: c.Name, Seconds: c.Attribute("time")}, c.Verdict()
 		if verdict != junit.Passed {
 			row.Failed, row.Skipped = verdict != junit.Skipped, verdict == junit.Skipped

@@ -2,7 +2,6 @@
 package junit
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/xml"
 	"fmt"
@@ -121,7 +120,8 @@ func Join(runs []Run, names []string) *File {
 		isTest[name] = true
 	}
 	for _, run := range runs {
-		cases := slices.DeleteFunc(Read(run.Report), func(c Case) bool { return c.Name != run.Test && isTest[c.Name] })
+		cases, _ := Read(run.Report) // the step's verdict stands in for what is damaged
+		cases = slices.DeleteFunc(cases, func(c Case) bool { return c.Name != run.Test && isTest[c.Name] })
 		if suite := run.suite(cases); suite.Tests > 0 {
 			file.Suites = append(file.Suites, suite)
 		}
@@ -164,22 +164,6 @@ func (r Run) suite(cases []Case) Suite {
 		}
 	}
 	return suite
-}
-
-// Read returns the cases of a report, up to any damage.
-func Read(report []byte) (cases []Case) {
-	for decoder := xml.NewDecoder(bytes.NewReader(report)); ; {
-		token, err := decoder.Token()
-		if err != nil {
-			return cases
-		}
-		if start, ok := token.(xml.StartElement); ok && start.Name.Local == "testcase" {
-			var c Case
-			if decoder.DecodeElement(&c, &start) == nil {
-				cases = append(cases, c)
-			}
-		}
-	}
 }
 
 // Count returns how many cases have each verdict.
