@@ -39,11 +39,13 @@ With 1,500 users and every table full, a week took 224 pages and 42 MB. A questi
 
 **Flaky steps.** The first idea was to store failed identities, and look them up in the trace when somebody asks. That misses workspace steps, and so every translated test: their entries have other ids than their failures. Instead an owner sends the id by which each run was wanted, and the leader remembers the last 20,000 that failed. The trace is asked only about a failure, which finds a step that passed first and failed under `--check`.
 
+**A build that outlives its owner.** Its new owner has no spans of the steps that ended before, so a step that had been retried was never called flaky. Evaluating every such build again would keep the leader busy for long after a failover. So the owner, which has the entries of a build that succeeded, asks for that only if one of them has failed attempts and no span. Such a run has no timings to be known by, so it is known by its entry, or a run that another build shared would count twice.
+
 **What is not there.** Stored bytes are known by user and not by label, since cache nodes count them, and know no builds. Slot time is still sampled: exact sums would be work for each step in a cell.
 
 ## Comparing builds
 
-`compare` is the client's work, on two lists of steps. Those had one line for each identity, so a step would have seemed to be added when it only stopped being another's twin. The leader now sends every name if it is asked to. A workspace step that failed in one build has two ids, for the reason above, so its command and inputs are compared.
+`compare` is the client's work, on two lists of steps. Those had one line for each identity, so a step would have seemed to be added when it only stopped being another's twin. The leader now sends every name if it is asked to. A workspace step that failed in one build has two ids, for the reason above, so it is compared as `why` does it, by what the run that passed looked at.
 
 ## Finding a build
 

@@ -167,7 +167,9 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 				return ctx.Err()
 			}
 		}
-		kept.Runs = usage.Condense(record, timings.GetSpans(), h.isRecorded)
+		if name.GetSole() || !b.Recording.LacksARetry(timings.GetSpans()) { // or else the leader takes them from the trace
+			kept.Runs = usage.Condense(record, timings.GetSpans(), h.isRecorded)
+		}
 		kept.Chain = timeline.Chain(timings.GetSpans())
 		data, unencoded := timeline.Encode(timings)
 		// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.

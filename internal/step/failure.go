@@ -37,7 +37,8 @@ const MaxObservedBytes = 1 << 20
 
 // IsOfARun reports whether a step that fails so has run, and is itself to blame.
 func (n FailureName) IsOfARun() bool {
-	return n == StepFailed || n == MissingOutput || n == Timeout || n == FetchFailed || n == LimitExceeded
+	return n == StepFailed || n == MissingOutput || n == Timeout || n == FetchFailed || n == LimitExceeded ||
+		n == InvalidRecipe || n == Cycle
 }
 
 // FailedRunsInAll returns how many runs of the step have failed, with the last.

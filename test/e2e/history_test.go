@@ -143,3 +143,76 @@ func TestBuildsAreFoundByCommitRecipeAndTarget(t *testing.T) {
 	contains(t, "the list", w.Quarry("builds").Expect(t, 0).Stdout, first[:10]+"  sub/build.json^app")
 	w.Quarry("builds", "--commit=main").Expect(t, 2, "not a commit")
 }
+
+func flakySteps(t *testing.T, w *harness.Workspace) (got string) {
+	t.Helper()
+	type line struct {
+		Name           string
+		Failed, Passed int
+	}
+	for _, l := range harness.DecodeLines[line](t, w.JSON(0, "flaky")) {
+		got += fmt.Sprint(l.Name, " ", l.Failed, " ", l.Passed, ", ")
+	}
+	return got
+}
+
+func TestAStepThatWasRetriedBeforeAFailoverIsFlakyOnce(t *testing.T) {
+	c, w := onOwn(t, "--schedulers=3", "--caches=1", "--builders=1", "--slots=4")
+	w.Write("source", "text")
+	all, gates, last := steps{}, map[string]*harness.Gate{}, harness.NewGate(t)
+	for _, name := range []string{"own", "shared", "observed"} {
+		gates[name] = harness.NewGate(t)
+		s := shell("cat source; "+gates[name].Choice()+" && touch out", inputs{"source": "./source", "unread": "./source"})
+		if s.Attempts = 2; name == "observed" {
+			s.Workspace, s.Outputs = &harness.StepWorkspace{}, nil
+		}
+		all[name] = s
+	}
+	short := w.Detach(w.WriteRecipe("short.json", offering(steps{"shared": all["shared"], "observed": all["observed"]})))
+	all["last"] = shell(last.Then("touch out"), inputs{"a": "own^out", "b": "shared^out", "c": "observed^out"})
+	long := w.Detach(w.WriteRecipe("long.json", offering(all)))
+	for _, gate := range gates {
+		first := gate.AwaitArrival()
+		harness.Check(t, harness.ReleaseOtherwise(first))
+		harness.AwaitDeath(t, first)
+		gate.Open()
+	}
+	w.Wait(short)
+	last.AwaitArrival()
+	harness.Await(t, "the short build to count", func() bool { return flakySteps(t, w) == "observed 1 1, shared 1 1, " })
+	c.Leader(t).Kill(t)
+	last.Open()
+	w.Wait(long)
+	harness.Await(t, "the long build to count", func() bool { return strings.Contains(flakySteps(t, w), "own") })
+	equal(t, "the flaky steps", flakySteps(t, w), "observed 1 1, own 1 1, shared 1 1, ")
+}
+
+func TestAGeneratorThatSometimesWritesABadRecipeIsFlaky(t *testing.T) {
+	_, w := onOwn(t, small()...)
+	gate := harness.NewGate(t)
+	w.WriteRecipe("good", only(shell("touch out", nil)))
+	generator := shell("touch out; if "+gate.Choice()+"; then cp good out; fi", inputs{"good": "./good"})
+	generator.Outputs, generator.Recipes = nil, names{"out": "out"}
+	file := w.WriteRecipe("build.json", offering(steps{"generator": generator}))
+	toss(t, w, gate, file, false)
+	toss(t, w, gate, file, true)
+	harness.Await(t, "it to be listed", func() bool { return flakySteps(t, w) == "generator 1 1, " })
+}
+
+func TestCompareCountsOnlyWhatAWorkspaceStepLookedAt(t *testing.T) {
+	w, gate := onShared(t), harness.NewGate(t)
+	test := shell("cat read; "+gate.Choice(), inputs{"read": "./read", "unread": "./unread"})
+	test.Workspace, test.Outputs = &harness.StepWorkspace{}, nil
+	file := w.WriteRecipe("build.json", offering(steps{"test": test}))
+	for edited, want := range map[string]string{"read": "changed", "unread": "verdict"} {
+		w.Write("read", "before an edit of "+edited)
+		w.Write("unread", "before")
+		failed := toss(t, w, gate, file, false)
+		w.Write(edited, "after")
+		passed := toss(t, w, gate, file, true)
+		for _, ids := range [][]string{{failed, passed}, {passed, failed}} {
+			changes := harness.DecodeLines[struct{ Change string }](t, w.JSON(0, "compare", ids...))
+			equal(t, "after an edit of "+edited, fmt.Sprint(changes), "[{"+want+"}]")
+		}
+	}
+}

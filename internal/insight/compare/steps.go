@@ -2,16 +2,15 @@
 package compare
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/insight/explain"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -120,13 +119,14 @@ func (c *Change) settle(ctx context.Context, farm *client.Client, builds [2]stri
 		}
 		resolved[i] = found
 	}
-	a, b := resolved[0], resolved[1]
-	identifying := func(s *wire.ResolvedStep) string { return step.EncodedCommand(s.GetCommand()).Identifying() }
-	if identifying(a) == identifying(b) && bytes.Equal(a.GetImage(), b.GetImage()) &&
-		slices.EqualFunc(a.GetInputs(), b.GetInputs(), func(a, b *wire.NamedNode) bool { return proto.Equal(a, b) }) {
+	if isObserved(c.Second) {
+		slices.Reverse(resolved[:]) // only what the run with the result looked at counts
+	}
+	found, err := explain.Compare(ctx, farm.Store(), resolved[0], resolved[1])
+	if err == nil && len(found.Differences) == 0 && !found.More {
 		if c.Kind = ""; verdictsDiffer(c.First, c.Second) {
 			c.Kind = Verdict
 		}
 	}
-	return nil
+	return err
 }

@@ -234,6 +234,24 @@ func (r *Recording) FromEntry(name string, entry *step.Entry) *wire.Span {
 	return span
 }
 
+// LacksARetry reports whether spans lack a step that passed for this build at a later attempt. It knows that only of
+// a build that has succeeded.
+func (r *Recording) LacksARetry(spans []*wire.Span) bool {
+	r.mu.Lock()
+	ran := r.ran
+	r.mu.Unlock()
+	retried := map[Key]bool{}
+	for _, s := range ran {
+		if s.Entry.FailedRuns > 0 {
+			retried[KeyOf(s.Entry.ID[:])] = true
+		}
+	}
+	for _, span := range spans {
+		delete(retried, KeyOf(span.GetId()))
+	}
+	return len(retried) > 0
+}
+
 // noteFlaky passes over an entry from before the build, as that of a rerun is.
 func (r *Recording) noteFlaky(span *wire.Span, entry *step.Entry) {
 	if span.Flaky = entry.FailedRuns > 0 && !entry.Recorded.Before(r.accepted); span.GetFlaky() {

@@ -124,6 +124,9 @@ func (l *Log) Ran(build *wire.Build, runs *wire.BuildRuns) {
 
 func (l *Log) countRun(build string, run *wire.NamedRun) {
 	passed, failures := run.GetState() == wire.SpanRan, int64(run.GetFailures())
+	if passed && failures > 0 && !l.isNewRetry(run) {
+		return
+	}
 	row, example := l.open.step(run.GetRoute(), run.GetName()), &wire.StepExample{Build: build, Id: run.GetId()}
 	row.Watched = l.learn(run.GetRoute(), run.GetName(), failures > 0)
 	if row.Runs, row.Failures = row.GetRuns()+failures, row.GetFailures()+failures; passed {
@@ -151,6 +154,22 @@ func (l *Log) countRun(build string, run *wire.NamedRun) {
 			row.FlakyPassed++
 		}
 	}
-	l.failed.put(run.GetKey(), identity, mostRemembered)
+	l.remember(identity)
+}
+
+// isNewRetry takes a run that passed at a later attempt. If its timings are lost, only its entry can tell whether it
+// has been counted, perhaps by an earlier leader.
+func (l *Log) isNewRetry(run *wire.NamedRun) bool {
+	entry := timeline.KeyOf(run.GetId()).Number()
+	if earlier, _ := l.failed.get(entry); run.GetNumber() == entry {
+		return !earlier.GetPassed()
+	} else if entry != run.GetKey() { // a workspace step
+		l.remember(&wire.FailedIdentity{Key: entry, Name: run.GetName(), Route: run.GetRoute(), Passed: true})
+	}
+	return true
+}
+
+func (l *Log) remember(identity *wire.FailedIdentity) {
+	l.failed.put(identity.GetKey(), identity, mostRemembered)
 	l.open.failed = append(l.open.failed, identity)
 }
