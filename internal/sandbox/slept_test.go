@@ -45,6 +45,9 @@ func TestAWaitThatAStepCutShortStillVoidsItsRun(t *testing.T) {
 // The step ends before the supervisor can have looked twice.
 func TestABriefWaitForAVolumeIsToldOfIfAKillEndsIt(t *testing.T) {
 	f := start(t, Config{}).disk()
+	if !guarded && f.exits == nil {
+		t.Skip("an unguarded builder can miss a kill here")
+	}
 	var servers []int
 	defer func() { signalAll(servers, unix.SIGCONT) }()
 	spec := f.shell(`cd /; perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go;

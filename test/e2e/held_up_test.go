@@ -90,6 +90,9 @@ func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
 // The supervisor's looks are too far apart to see such a wait.
 func TestAPausedBuilderSpoilsNoBriefTimeLimit(t *testing.T) {
 	needFuse(t)
+	if sandbox.CanGuard() != nil {
+		t.Skip("an unguarded builder can miss a kill")
+	}
 	for name, ending := range map[string]string{"a success": passOver, "a failure": insist} {
 		t.Run(name, func(t *testing.T) {
 			cluster, w := onOwn(t, small()...)
