@@ -25,3 +25,9 @@ A profile of the leader showed 28% of its time in the ledger's store, as each bu
 | Builds that only follow another sleep until it is nearly done | Not built. The 200 builds advance in step, so each still waits on most of the 40,000 steps, and this is the largest gain left. But a sleeper finds its own steps late. |
 
 I first blamed the library's new share for pages for the memory. The heap profile showed timings instead.
+
+## With 0.10
+
+One run at 0fc429d3, on 32 cores, took 49.8 s. That is **19.6 s beyond 1.25 builds, which misses the target** of 5. The largest scheduler had 1,808 MiB, which meets that of 2 GiB. Clients used 339 CPU seconds, schedulers 151 and caches 150, where one build takes 32 in the schedulers and 47 in the caches. So the 199 other builds cost about 0.6 s of the schedulers each, and the clients' 339 s alone are 10.6 s of all cores.
+
+[Following the first build](following.md) does not help here. A light step of unknown duration is identified at once, and so leaves no mark. Marking steps as they are wanted might save a quarter of the schedulers' part, or about a second. That is a guess, and it is not built.

@@ -30,7 +30,7 @@ Storing a timeline cost 4 µs a want, more than all else together. A build that 
 
 ## Figures
 
-None of the targets has been measured end to end with fans: one edit of 40,000 or 500,000 steps, the warm storm, and memory in the cold storm. The one attempt ran out of time, on a host that was starved.
+These figures are of the first fans. [Later ones](ordinary-evaluations.md) cost half as much.
 
 | Go benchmark | machine | before | after |
 | --- | --- | --- | --- |

@@ -11,7 +11,7 @@
 | from configure's result to the first want: median | 12 | 4 |
 | the first build of a rebuild | 1,180 | 940 |
 
-So inheriting meets its target of 120 ms, and not that of 30. The shard, the owner and the cache's client are not in these figures.
+So inheriting meets its target of 120 ms, and not that of 30. The shard, the owner and the cache's client are not in these figures. With them, and with the first builds of rebuilds, 89 evaluations of a `stand-in-day` at 2.5 builds a second took 7.9 s of CPU, against 9.8 s before these changes and those of that entry. That is one pair on four busy cores. An earlier pair at 3 a second, where the cores were full, showed no gain.
 
 ## The changes
 

@@ -66,3 +66,7 @@ Making and removing nine million links took minutes. They are now made by direct
 Each client still has a new home and each run a new cluster. On 32 cores a whole run takes 60 s, and the first 63 to 79.
 
 An independent trial made 297 builds, six at once, of trees of 4,800 files whose kinds, modes and bytes changed at random. Each listing, size and hash in the step equalled the disk's.
+
+## With 0.10
+
+One run at 0fc429d3, on 32 cores whose host kept them waiting for 168 s in all, took **13.5 s, which misses the target**. Clients used 183 of the 347 CPU seconds, steps 78, builders 56, schedulers 17 and caches 13. So evaluation is a twentieth of it, and the clients alone would fill 32 cores for 5.7 s.
