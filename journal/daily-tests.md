@@ -28,3 +28,18 @@ The client judges, and not the step, so that a test's identity does not depend o
 - A pattern was matched against `twin (2)`, the step's name for Meson's second test of that name, and so missed it.
 
 **Shards** use GoogleTest's variables. Whether a program heeds them is known only once it is built, so the step looks for the variable's name in it. Otherwise the first shard does all.
+
+## On RocksDB
+
+This is RocksDB at 563d4b14, static, at `-O0`, with its small set of 325 tests. One builder with four slots ran on four cores of a busy machine. CTest ran the same programs on those cores, with its files in memory, as a step has them.
+
+| | runs |
+| --- | --- |
+| `quarry test --runs 1` | 29.0, 27.7, 30.3 s |
+| `ctest -j4`, in turn with those | 25.8, 26.4, 22.8 s |
+| `quarry test` after a line in `HISTORY.md`, with `--no-git` | 0.20, 0.19, 0.19 s |
+| after such a commit with git, which RocksDB stamps into its library, so all tests run | 44 s |
+
+A test's step takes about 90 ms beyond the time that CTest gives.
+
+**What is left.** CTest reads the list of every program, and with `PRE_TEST` asks for each program's size. So an edit to one test program can run the tests of all others again. To give each test a file of its own would mend that, but would mean writing CTest's properties back from its listing. And the steps of a recipe with git have another `PATH`, so they share no compile with those of `--no-git`.
