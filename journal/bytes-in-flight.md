@@ -33,6 +33,7 @@ So a download that has sent nothing for 0.5 s, while another waits, drops its ch
 
 That left answers of under 512 KiB, those of `BatchReadBlobs`, and the last two pieces of each stalled download. gRPC queues them without a bound, and they cannot be taken back. So the call must wait before it makes them.
 A cache node already did that for reads, and learns from its codec when gRPC has let go of an answer. Both now use one package for it.
+As a `stats.Handler` of gRPC it took a look-up from 25 to 29 µs of CPU, so the gateway tells it of connections and answers by itself.
 
 Waiting brings back the client that reads its downloads in another order than they got room. No bound can serve that client, so it is refused, with a time to try again, once its connection has taken nothing for a minute. A slow link is never refused.
 

@@ -51,6 +51,9 @@ A step is urgent if it has no slack and its build holds fewer than 128 slots. So
 
 The changes to the disk were not measured apart. With no stalling node, the p97 of writing 3.3 MB was 55 to 386 ms before, and 47 to 126 when urgent.
 
+On a farm with a core for each builder, storing then took 16 ms for an archive and 41 for a link, where the shared cores had 50 and 139. That run had smaller outputs and other machines, so it does not say what these changes gave.
+Its clients' uploads took 120 ms in place of 64, for a reason that I did not find.
+
 ## Not built
 
 - **A large blob in a pack**, if it packs to one chunk. That saves one more sync, and needs a new format.

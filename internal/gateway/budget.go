@@ -54,6 +54,7 @@ func (b *budget) wake() {
 // A meteredConn is a client's connection. It stands for its own address, which is how a call finds it.
 type meteredConn struct {
 	net.Conn
+	unsent  *inflight.Account
 	budget  *budget
 	held    atomic.Int64
 	written atomic.Int64
@@ -91,6 +92,7 @@ func (c *meteredConn) Write(data []byte) (int, error) {
 func (c *meteredConn) Close() error {
 	c.closed.Store(true)
 	c.budget.wake()
+	c.unsent.Close()
 	return c.Conn.Close()
 }
 

@@ -72,7 +72,7 @@ func (g *gateway) Read(request *bytestream.ReadRequest, stream bytestream.ByteSt
 	case !plain && limit != 0:
 		return invalid("a compressed read can have no read_limit")
 	}
-	room, err := g.budget.beginSending(stream.Context(), r.stalledBytes())
+	room, err := beginSending(stream.Context(), r.stalledBytes())
 	if err != nil {
 		return err
 	}

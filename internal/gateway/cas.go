@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	rpcstatus "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -82,23 +84,39 @@ func (g *gateway) BatchUpdateBlobs(
 	return response, g.blobs.write(forCaller(ctx), sound...)
 }
 
-// answerWithinBudget is BatchReadBlobs with an answer that holds its room, which the generated code has no type for.
-func (g *gateway) answerWithinBudget(ctx context.Context, request *repb.BatchReadBlobsRequest) (any, error) {
+// storageService serves BatchReadBlobs as a stream of one answer, which is the same to its caller. The handler of a
+// plain call cannot see what becomes of its answer.
+func (g *gateway) storageService() *grpc.ServiceDesc {
+	const name = "BatchReadBlobs"
+	service := repb.ContentAddressableStorage_ServiceDesc
+	service.Methods = slices.DeleteFunc(slices.Clone(service.Methods), func(method grpc.MethodDesc) bool {
+		return method.MethodName == name
+	})
+	service.Streams = append(slices.Clone(service.Streams),
+		grpc.StreamDesc{StreamName: name, Handler: g.sendBatch, ServerStreams: true})
+	return &service
+}
+
+func (g *gateway) sendBatch(_ any, stream grpc.ServerStream) error {
+	ctx, request := stream.Context(), new(repb.BatchReadBlobsRequest)
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
 	var bytes int64
 	for _, digest := range request.GetDigests() {
 		bytes += min(max(digest.GetSizeBytes(), 0), maxBatchBytes)
 	}
 	bytes = min(bytes, maxBatchBytes) + int64(proto.Size(request))
-	room, err := g.budget.beginSending(ctx, 2*bytes) // read, and encoded
+	room, err := beginSending(ctx, 2*bytes) // read, and encoded
 	if err != nil {
-		return nil, toStatus(err)
+		return err
 	}
 	defer room.end()
 	response, err := g.BatchReadBlobs(ctx, request)
 	if err != nil {
-		return nil, toStatus(err)
+		return err
 	}
-	return room.hold(response), nil
+	return room.send(stream, response)
 }
 
 // BatchReadBlobs implements repb.ContentAddressableStorageServer.
@@ -138,7 +156,7 @@ func (g *gateway) GetTree(request *repb.GetTreeRequest, stream repb.ContentAddre
 	if err != nil || request.GetPageSize() < 0 {
 		return invalid("the page's token or size is not valid")
 	}
-	room, err := g.budget.beginSending(stream.Context(), maxBatchBytes)
+	room, err := beginSending(stream.Context(), maxBatchBytes)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (t sparingTransport) ServerHandshake(socket net.Conn) (net.Conn, credential
 	if err != nil {
 		return nil, nil, err
 	}
-	return &meteredConn{Conn: conn, budget: t.budget}, info, nil
+	return &meteredConn{Conn: conn, budget: t.budget, unsent: t.budget.unsent.Open()}, info, nil
 }
 
 // offer keeps the certificate in use if that lasts longer, since a signer's clock may be behind.

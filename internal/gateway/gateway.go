@@ -154,7 +154,7 @@ func (g *gateway) serveSite(ctx context.Context, refresh func(context.Context) e
 func (g *gateway) newServer() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(g.door.credentials(g.budget)), grpc.UnaryInterceptor(g.unary), grpc.StreamInterceptor(g.stream),
-		grpc.ForceServerCodecV2(holdingCodec{chunk.NewCodec()}), grpc.StatsHandler(g.budget.unsent),
+		grpc.ForceServerCodecV2(holdingCodec{chunk.NewCodec()}),
 		grpc.NumStreamWorkers(streamWorkers), grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: patience, Timeout: patience}),
@@ -162,7 +162,7 @@ func (g *gateway) newServer() *grpc.Server {
 	)
 	repb.RegisterCapabilitiesServer(server, g)
 	repb.RegisterActionCacheServer(server, g)
-	repb.RegisterContentAddressableStorageServer(server, g)
+	server.RegisterService(g.storageService(), g)
 	repb.RegisterExecutionServer(server, g)
 	bytestream.RegisterByteStreamServer(server, g)
 	wire.RegisterGoCacheServer(server, newGoCache(g.blobs))
@@ -177,9 +177,6 @@ func (g *gateway) unary(ctx context.Context, in any, _ *grpc.UnaryServerInfo, ha
 	}
 	if err := g.admit(ctx); err != nil {
 		return nil, toStatus(err)
-	}
-	if batch, downloads := in.(*repb.BatchReadBlobsRequest); downloads {
-		return g.answerWithinBudget(ctx, batch)
 	}
 	out, err := handle(ctx, in)
 	return out, toStatus(err)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -29,12 +30,12 @@ type sending struct {
 }
 
 // beginSending waits for as long as the connection takes bytes. A client that takes none may be waiting for this call.
-func (b *budget) beginSending(ctx context.Context, bytes int64) (*sending, error) {
+func beginSending(ctx context.Context, bytes int64) (*sending, error) {
 	conn := holdingOf(ctx).conn
 	for {
 		written := conn.written.Load()
 		waiting, cancel := context.WithTimeout(ctx, patience)
-		release, err := b.unsent.Send(waiting, callBytes+bytes)
+		release, err := conn.unsent.Send(waiting, callBytes+bytes)
 		switch cancel(); {
 		case err == nil:
 			s := &sending{release: release}
@@ -54,16 +55,12 @@ func (s *sending) end() {
 	}
 }
 
-// hold returns a message that keeps the room until it has left.
-func (s *sending) hold(message proto.Message) inflight.Held {
+// send has a message keep the room until it has left.
+func (s *sending) send(stream grpc.ServerStream, message proto.Message) error {
 	s.holds.Add(1)
-	return inflight.Held{Message: message, Release: sync.OnceFunc(s.end)}
-}
-
-func (s *sending) send(stream interface{ SendMsg(any) error }, message proto.Message) error {
-	held := s.hold(message)
+	held := inflight.Held{Message: message, Release: sync.OnceFunc(s.end)}
 	err := stream.SendMsg(held)
-	if err != nil {
+	if err != nil || stream.Context().Err() != nil {
 		held.Release()
 	}
 	return err

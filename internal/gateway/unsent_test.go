@@ -12,9 +12,9 @@ import (
 
 func TestADownloadWaitsForRoomOnlyWhileItsConnectionTakesBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, conn := newBudget(), new(meteredConn)
-		ctx := b.unsent.TagConn(peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddr{conn: conn}}), nil)
-		if _, err := b.beginSending(ctx, maxUnsentBytes/2); err != nil {
+		conn := &meteredConn{unsent: newBudget().unsent.Open()}
+		ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddr{conn: conn}})
+		if _, err := beginSending(ctx, maxUnsentBytes/2); err != nil {
 			t.Fatal(err)
 		}
 		const reading = 10 * patience
@@ -26,7 +26,7 @@ func TestADownloadWaitsForRoomOnlyWhileItsConnectionTakesBytes(t *testing.T) {
 			}
 		}()
 		began := time.Now()
-		_, err := b.beginSending(ctx, 1)
+		_, err := beginSending(ctx, 1)
 		if waited := time.Since(began); !errors.Is(err, errUnread) || waited < reading || waited > reading+2*patience {
 			t.Errorf("after %v: %v", waited, err)
 		}

@@ -20,7 +20,9 @@ import (
 	"google.golang.org/grpc/stats"
 )
 
-// A Budget is a gRPC stats.Handler, which is how it learns of connections and of queued answers.
+// A Budget can be a gRPC stats.Handler, and so learn of connections and of queued answers. That costs every call some
+// microseconds. A server may instead keep an Account for each connection, and release an answer whose call has ended
+// by the time that it is queued.
 type Budget struct {
 	eachWay, share int64
 
@@ -29,15 +31,16 @@ type Budget struct {
 	waiting            []*claim // oldest first, and at most one answer for each account
 }
 
-// An account is one connection's answers.
-type account struct {
+// An Account is one connection's answers.
+type Account struct {
+	budget *Budget
 	turn   chan struct{} // held by its call that is first in line
 	held   int64
 	closed bool
 }
 
 type claim struct {
-	*account // nil for incoming bytes
+	*Account // nil for incoming bytes
 	bytes    int64
 	granted  chan struct{}
 }
@@ -71,17 +74,29 @@ func (b *Budget) Receive(ctx context.Context, bytes int64) (release func(), err 
 	return b.await(ctx, &claim{bytes: bytes, granted: make(chan struct{})})
 }
 
-// Send waits until the call's connection may hold that many more bytes of answers. release may be called more than
-// once.
-func (b *Budget) Send(ctx context.Context, bytes int64) (release func(), err error) {
-	c := &claim{ctx.Value(accountKey{}).(*account), bytes, make(chan struct{})}
+// Send is that of the call's Account, for a server whose stats.Handler the budget is.
+func (*Budget) Send(ctx context.Context, bytes int64) (release func(), err error) {
+	return ctx.Value(accountKey{}).(*Account).Send(ctx, bytes)
+}
+
+// Open returns the Account of a new connection.
+func (b *Budget) Open() *Account { return &Account{budget: b, turn: make(chan struct{}, 1)} }
+
+// Close takes back all that a connection held. It may be called more than once.
+func (a *Account) Close() {
+	a.budget.change(func() { a.closed, a.held, a.budget.outgoing = true, 0, a.budget.outgoing-a.held })
+}
+
+// Send waits until the connection may hold that many more bytes of answers. release may be called more than once.
+func (a *Account) Send(ctx context.Context, bytes int64) (release func(), err error) {
+	c := &claim{a, bytes, make(chan struct{})}
 	select {
 	case c.turn <- struct{}{}:
 		defer func() { <-c.turn }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return b.await(ctx, c)
+	return a.budget.await(ctx, c)
 }
 
 func (b *Budget) await(ctx context.Context, c *claim) (release func(), err error) {
@@ -99,7 +114,7 @@ func (b *Budget) await(ctx context.Context, c *claim) (release func(), err error
 func (b *Budget) withdraw(c *claim) {
 	select {
 	case <-c.granted:
-		if c.account == nil {
+		if c.Account == nil {
 			b.incoming -= c.bytes
 		} else if !c.closed {
 			c.held, b.outgoing = c.held-c.bytes, b.outgoing-c.bytes
@@ -116,9 +131,9 @@ func (b *Budget) change(edit func()) {
 	edit()
 	b.waiting = slices.DeleteFunc(b.waiting, func(c *claim) bool {
 		switch {
-		case c.account == nil && c.bytes+b.eachWay/4 <= b.free(b.incoming):
+		case c.Account == nil && c.bytes+b.eachWay/4 <= b.free(b.incoming):
 			b.incoming += c.bytes
-		case c.account != nil && !c.closed && c.held*b.share < b.free(b.outgoing):
+		case c.Account != nil && !c.closed && c.held*b.share < b.free(b.outgoing):
 			c.held, b.outgoing = c.held+c.bytes, b.outgoing+c.bytes
 		default:
 			return false
@@ -129,15 +144,14 @@ func (b *Budget) change(edit func()) {
 }
 
 // TagConn implements stats.Handler.
-func (*Budget) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, accountKey{}, &account{turn: make(chan struct{}, 1)})
+func (b *Budget) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return context.WithValue(ctx, accountKey{}, b.Open())
 }
 
 // HandleConn implements stats.Handler.
-func (b *Budget) HandleConn(ctx context.Context, event stats.ConnStats) {
+func (*Budget) HandleConn(ctx context.Context, event stats.ConnStats) {
 	if _, ended := event.(*stats.ConnEnd); ended {
-		a := ctx.Value(accountKey{}).(*account)
-		b.change(func() { a.closed, b.outgoing = true, b.outgoing-a.held })
+		ctx.Value(accountKey{}).(*Account).Close()
 	}
 }
 
