@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,18 +20,19 @@ func TestABuildWithNewsGetsAProcessorBeforeThoseThatGoOnWalking(t *testing.T) {
 		resting := s.newTask()
 		compute(resting, "before")
 		<-order
+		var walking sync.WaitGroup
 		for range walkers {
-			go func() {
+			walking.Go(func() {
 				for each, turn := s.newTask(), 0; turn < turns; turn++ {
 					compute(each, "walker")
 				}
-			}()
+			})
 		}
 		time.Sleep(walkers*time.Second + time.Second/2) // each has had its first turn
 		if resting.Wake(); resting.Wait(t.Context()) == nil {
 			compute(resting, "news")
 		}
-		time.Sleep(time.Hour)
+		walking.Wait()
 		close(order)
 		var names []string
 		for name := range order {
