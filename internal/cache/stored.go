@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -27,7 +30,9 @@ func (c *Client) StoredByUser(ctx context.Context) (map[string]int64, error) {
 		calls.Go(func() {
 			ctx, cancel := n.whileMoving(ctx, censusTime)
 			defer cancel()
-			if answer, err := n.Added(ctx, &wire.AddedRequest{}); err != nil {
+			if answer, err := n.Added(ctx, &wire.AddedRequest{}); status.Code(err) == codes.Unimplemented {
+				failures[i] = fmt.Errorf("%s is of release 0.9, which does not count each user's bytes: upgrade it", n.name)
+			} else if err != nil {
 				failures[i] = fmt.Errorf("%s: %w", n.name, err)
 			} else if len(answer.GetUsers()) == len(answer.GetBytes()) {
 				n.added.Store(answer)

@@ -114,7 +114,10 @@ func (t *term) keepUsage(early bool) error {
 	defer t.usage.closing.Unlock()
 	state := t.ledger.State()
 	changes, number := t.usage.Close(t.moment(), state.Retention(), early)
-	if changes == nil || !state.KeepsUsage() {
+	if changes == nil {
+		return nil
+	} else if !state.KeepsUsage() {
+		t.usage.Owe()
 		return nil
 	}
 	return t.apply(t.ctx, &wire.Fact{Kind: &wire.Fact_UsageNoted{UsageNoted: changes}}, func() bool {

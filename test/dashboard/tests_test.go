@@ -45,6 +45,7 @@ func TestATestsPageHasItsCasesItsAttemptsAndItsFiles(t *testing.T) {
 	)
 	w.Write("page.html", page)
 	script := "mkdir -p r/deep out; cp junit.xml r/deep; cp page.html out; head -c 9000000 /dev/zero >big.xml; " +
+		"ln -s ../elsewhere out/shortcut; " +
 		"if " + gate.Choice() + "; then echo it passed; else echo the database refused; exit 3; fi"
 	test := harness.Shell(script, harness.Inputs{"junit.xml": "./junit.xml", "page.html": "./page.html"})
 	test.Attempts, test.Reports = 2, harness.Names{"all": "r", "big.xml": "big.xml"}
@@ -84,6 +85,8 @@ func TestATestsPageHasItsCasesItsAttemptsAndItsFiles(t *testing.T) {
 	}
 	b.click("#outputs a")
 	b.await("#members", "page.html")
+	b.expect("document.querySelectorAll('#members a').length == 2") // a link has no bytes in the cache
+	b.expect("document.querySelector('#members').textContent.includes('to ../elsewhere')")
 	for link, kind := range map[string]string{"text": "text/plain; charset=utf-8", "file": "application/octet-stream"} {
 		response, body := b.follow("#members a[href*='" + link + "?']")
 		if h := response.Header; body != page || h.Get("Content-Type") != kind ||

@@ -22,10 +22,10 @@ const (
 func (l *Log) Since(now time.Time, window time.Duration, rows int) *wire.FarmUsage {
 	from := now.UnixMicro() - window.Microseconds()
 	l.mu.Lock()
-	pages := slices.DeleteFunc(
-		slices.Clone(l.closed),
-		func(p closedPage) bool { return p.since+(p.until-p.since)/2 < from },
-	)
+	pages := slices.DeleteFunc(slices.Clone(l.closed), func(p closedPage) bool {
+		// A page that is too long for its age was open through an idle time, so all that it counts came at its end.
+		return p.until-min(p.until-p.since, max(now.UnixMicro()-p.until, 0)/agePerLength)/2 < from
+	})
 	l.mu.Unlock()
 	usage := &wire.FarmUsage{Since: now.UnixMicro(), Until: now.UnixMicro(), Summed: true}
 	if len(pages) == 0 {

@@ -244,3 +244,16 @@ func BenchmarkAWeek(b *testing.B) {
 	b.ReportMetric(float64(len(f.stored)), "pages")
 	b.ReportMetric(float64(bytes)/1e6, "MB")
 }
+
+func TestAShortWindowHasTheBuildThatEndedAnIdleTime(t *testing.T) {
+	f := newFarm(t)
+	f.now = Moment{f.now.Clock.Add(50 * time.Second), 50 * time.Second}
+	f.end(failed("test", 1))
+	if usage := f.since(15 * time.Second); len(usage.GetUsers()) != 1 {
+		t.Errorf("the usage is %v", usage)
+	}
+	f.pass(20*time.Second, nil)
+	if usage := f.since(15 * time.Second); len(usage.GetUsers()) != 0 {
+		t.Errorf("later, the usage is %v", usage)
+	}
+}
