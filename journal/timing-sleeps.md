@@ -42,6 +42,9 @@ Under a low limit of memory the sum had never served. Such a step has [a witness
 
 **A step can still wait for its builder.** It asks the file server for each part of its root and of its large inputs that the kernel has not cached. Reading all that before the start would take a whole system image. Doing it only for a link's inputs would move the reading out of the step's own time and into its staging. In those overloaded runs, no link was seen waiting for a server that was over 0.2 s late, so it was not built.
 
+**That was a wrong guess.** The next Day on 1,000 builders, with seed 9521, voided no compile and handed no step back. But four links waited 1.1 to 1.6 s, and so it missed its gate: 1,153,289 executions for 1,153,285 steps. Three of them ran on one machine, which was 71% busy on average and full at its peak. Its host took only 3%. Links read their inputs from the file server, so those waits were probably real.
+The thing to try is to read a link's unread inputs and its directories before it starts, as is done [for a booked step](reading-ahead.md). That costs about a millisecond of staging for each unread megabyte.
+
 ## Waits that are cut short
 
 The sum alone gave [a wrong result](bugs/brief-time-limits.md): `timeout 0.5 cat input` sleeps for half a second, however long its builder is paused.
