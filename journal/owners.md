@@ -52,7 +52,15 @@ These are single runs of `load stand-in-part --part 0.025 --rate 30 --time-scale
 | such a host is paused | 0.27; 0.73 |
 | all schedulers restart | 0.39; 1.66 |
 
-**With 2,000 in flight there is still no figure.** One run paused the leader under 2,255 such builds, but other work had taken most of those cores, and clients already needed seconds to upload. The p99 was 10.7 s, and 295 steps started again, since one builder was silent for 4 s after its cell had been moved. That did show a fault of mine: the new leader had been a host, and began to move cells 1.4 s into its term, first one that could have stayed. It now waits 10 s, and moves its own first.
+One run then paused the leader under 2,255 such builds, but other work had taken most of those cores, and clients already needed seconds to upload. The p99 was 10.7 s, and 295 steps started again, since one builder was silent for 4 s after its cell had been moved. That did show a fault of mine: the new leader had been a host, and began to move cells 1.4 s into its term, first one that could have stayed. It now waits 10 s, and moves its own first.
+
+After that, three runs had 2,254 builds in flight, of only 500 steps: `--part 0.0125 --rate 40 --time-scale 1.7 --slots 500 --builds 2500`. The four cores were shared with the driver and with other tests. No build failed, and no step started again. **All three miss their targets**, and the last column shows how far the driver was starved itself. No quiet machine has run this, nor builds of full size, nor the loss of an evaluator.
+
+| fault | added p50; p99, s | target | the latest start of a client, s |
+| --- | --- | --- | --- |
+| the leader is paused | 0.48; 2.95 | 2 | 1.5 |
+| a host of two cells is paused | 0.36; 2.17 | 2 | 0.3 |
+| all schedulers restart | 0.31; 13.5 | 10 | 8.3 |
 
 ## What a watcher costs
 
