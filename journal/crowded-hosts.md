@@ -1,6 +1,6 @@
 # Critical steps avoid crowded hosts
 
-**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder. What it gains on a farm is not measured apart.
+**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder. Its first form probably did harm on a farm, and the present one has not run on any.
 
 ## The problem
 
@@ -15,8 +15,10 @@ In [a Day on 1,000 builders](day-on-a-farm.md#the-run-at-d33bf127), the p99 was 
 | Go by each builder's late runs | Built, and taken out. A slow builder then got no critical step, and so no further late runs. Three tests showed that it was never found to be a straggler. |
 | **One more term of placement's estimate, from stolen time and stalls** | Built. It idles no slot, and does nothing where all hosts are alike. |
 
-A builder's *drag* is s ÷ (1 − s), where s is the stolen part beyond a twentieth. After a silence of a second it is a half, for 30 s. A step loses its drag times its usual time and 0.2 s, of which at most 2 s count. So at 27% a configure step would rather fetch for 0.56 s elsewhere. Those three numbers are guesses.
+A builder's *drag* is s ÷ (1 − s), where s is the stolen part beyond that of the pool's median builder, less a tenth. After a silence of a second it is a half, for 30 s. A step loses its drag times its usual time and 0.2 s, of which at most 2 s count. Those three numbers are guesses.
 
 Steal comes from `/proc/stat`, for the whole machine, since one idle core says little. An idle builder used to look at nothing, and those are just the candidates, so it now looks every 5 s.
 
 **A wrong guess:** that it was enough to draw more candidates when all of the usual ones drag. The emptiest builder was calm but full of bookings, so links still went to crowded hosts. Now more are drawn when any drags, until a calm one comes up.
+
+**A worse guess:** that a fixed twentieth of stolen time is usual. The part is of the time that a machine wants, so on a farm that is a third busy, most machines were beyond it. In the last Day, links and last steps piled up on one calm machine, which was 71% busy against 37%, and builds lost 8 to 11 s there. That this rule drew them is inferred: the Day before had no such machine, but [other changes of placement](herds.md#steps-that-left-their-bookings) came with it. The busier a machine, the smaller its stolen part, so nothing pushed back. Now only the excess over the pool's median counts, and half of the pool is always calm.

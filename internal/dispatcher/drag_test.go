@@ -27,6 +27,13 @@ func TestACriticalStepLeavesABuilderThatDrags(t *testing.T) {
 				b.state.Stolen = 0.27
 			}
 		}, false},
+		"a few calmer hosts": {func(f *farm, last *builder) {
+			for i, b := range f.builders {
+				if i%4 != 1 || b == last {
+					b.state.Stolen = 0.2
+				}
+			}
+		}, false},
 		"a stall": {func(f *farm, b *builder) {
 			b.silent = true
 			f.pass(1500 * time.Millisecond)

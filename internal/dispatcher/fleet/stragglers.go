@@ -165,6 +165,7 @@ func (p *punctuality) compare(now time.Duration, pool float64) {
 
 func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	p.measure(elapsed)
+	p.measureSteal()
 	members := p.FarmMembers()
 	for _, b := range p.Members {
 		b.punctuality.fade(f.now, elapsed)
