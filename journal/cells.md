@@ -121,6 +121,7 @@ Done: see [Owners beside the shards](owners.md). Still open:
 4. [Guesses borrow no builder](bugs/guesses-stay-in-their-cell.md), and [shares are rough in cells of one or two slots](bugs/shares-of-tiny-cells.md).
 5. The part of the slots that a lower priority keeps is at least one in each cell. That is meant: priorities are exact within a cell, and a cell that kept none could starve the batch steps that belong to it.
 6. A builder that loses only large packets on the way to its cell's host is not relayed through the leader.
+7. After cells were replaced in a Day on the farm, configure staged for 4 to 9 s. That is not traced. The suspect is that a generator's sample does not outlast an epoch, while its warm builders do. Without the sample, each of them fetches the whole tree, of which it had only read a little.
 
 ### C. Pay for a rebuild once
 
