@@ -93,3 +93,17 @@ At 30 ms, fifty machines of 8 cores carry 13,000 steps a second: Day, but neithe
 - **Day.** Is the added p99 under 1 s? On those 12 cores, the step that packs 330 MB lost 5 s at the median, on cold builders that shared a core. The small Day cannot show that.
 - **Capacity.** With a core for each builder, at which rate does the p99 pass 2 s, and what is full then?
 - **Hard Day.** Does any build fail, and is the engineers' p99 under 2 s?
+
+## A builder that fails every test
+
+It is marked by another timer slack, of 50,001 ns, which changes nothing else. Its attempts take no time, so only a flaky test's failed attempts are left out of the added wait.
+A build of tests with one attempt each must fail on it before the day begins. Such a build teaches the cluster nothing.
+
+In a rehearsal that check failed, rightly. The builder had been spoiled before the first build, and the cluster had already rested it. So on separate machines `--hold` now waits twice, and builders are spoiled after the first build, as on one machine.
+
+## The questions for the second large farm
+
+Cells, owners, stopping for shares and resting of failing builders have never met real builders at more than 4 builds a second. **Does any build of Hard Day fail, and is the engineers' p99 under 2 s? And at which rate does a Day's p99 pass 2 s, and what is full then?**
+
+Hard Day offers 17,800 steps a second, at about 30 ms of a builder's machine each, and must carry them after the loss of a zone. So it needs a core for each builder. With 24 cache nodes, nine schedulers and 16 drivers, all of 8 cores, that is 1,392 cores.
+[Stand-ins](capacity-of-schedulers.md) already pass 2 s at 15 builds a second, so the capacity is tried at 7, 10 and 14.
