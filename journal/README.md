@@ -259,6 +259,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Day on 1,000 builders](day-on-a-farm.md) | Builds end in herds, which no run on one machine had shown. With those spread, no hop dominates. |
 | [Hops that add up](hops.md) | A chain follows an inherited step into the build that started it, and slack comes off the latest loss. |
 | [Stand-ins, and watched builds](stand-ins.md) | Made-up digests carry the toolchain's keys, so one oracle checks stand-ins and real builders. |
+| [The capacity of the schedulers](capacity-of-schedulers.md) | On separate machines, what filled first was the work that every follower repeats, and then one evaluator at a time. |
 | [Loss of power, and jumps of the clock](power-and-clocks.md) | No promise was broken on virtual machines that lost power singly, by zones and all at once. |
 | [Figures on one machine](one-machine.md) | Those of the second and third versions. |
 | [Figures of earlier releases](earlier-figures.md) | Day on 1,000 builders, the peers, real projects and a large trace, from 0.2 to 0.4. |

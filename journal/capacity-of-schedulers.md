@@ -36,3 +36,26 @@ So the capacity was **under 7 builds a second**, twice the schedulers carried no
 ## The question for the second runs
 
 Each of those has had an answer: a rebuild is identified on few schedulers, hosts of cells evaluate nothing and hear of commits at once, and admission waits longer. **What is the capacity now, with five schedulers and with ten?** Drivers were only 14% busy, so six will do, which makes 152 cores.
+
+## The second runs, at 9a1ce945
+
+Each row is one run, with seed 8104 and durations × 0.1, of 450 builds with five schedulers and 600 with ten. Every output was right, no step ran twice, and no build was refused. The hosts took under 5% from all schedulers but one.
+
+| builds a second | five: added p50; p99, s | steps a second carried | ten: added p50; p99, s | carried |
+| --- | --- | --- | --- | --- |
+| 7 | 0.23; 0.81 | 8,400 | | |
+| 10 | 0.32; 1.20 | 11,200 | 0.42; 1.43 | 12,600 |
+| 15 | 0.82; 1.75 | 17,800 | 1.03; 2.34 | 18,400 |
+| 20 | 2.09; 6.80 | 20,100 of 22,400 | 2.05; 4.15 | 26,000 |
+| 28 | | | 2.88; 7.21 | 28,500 of 31,700 |
+
+So the capacity is **7 builds a second, against a target of 40**. Ten schedulers do not raise it, though they pass 1.4 times as many steps when they are full. The changes went in together, so the farm does not say what each gave.
+
+| what is full | evidence |
+| --- | --- |
+| One evaluator at a time. | Builds go to an evaluator in runs, so that few repeat a rebuild's work. That one takes 5 to 7 cores while others idle. The slowest builds waited 1.4, 3.3 and 5.7 s for their first compile to be wanted, at 15, 20 and 28 a second. |
+| Recording. | The lease's way, the report's way and the commit took 35 to 70 ms at each hop of a median build at 10 a second, and about 200 ms in the slowest. A round trip takes 2. |
+| Following the ledger. | A scheduler that does nothing else takes 60 to 90 µs for each step. At 49,000 steps a second that alone is 3 to 4 cores of each. |
+| The cells' hosts come next. | Each loop takes 20 to 25 µs for every step of the farm, which is 140 to 170 for each of its own. Seven would be full near 35 builds a second. |
+
+The leader takes 90 to 135 µs for a step, where the target is 40. These machines are about half as fast as the one of 32 cores, and their tunnels take a part of their processors.

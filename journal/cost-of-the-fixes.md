@@ -54,3 +54,17 @@ The same comparison was made at `7118342b`, which has only the earlier fixes, on
 | `7118342b` | 0.253 | 0.347 | 13.12 | 281 | 24 |
 
 The builders then used 0.7 to 1 ms more a step, so the later fixes have probably added to that. The median p99 of `da274770` itself differs by 72 ms between the two measurements.
+
+## What was won back, at b1087555
+
+These are three alternating runs on a quiet machine of 32 cores, with seed 5531.
+
+| | 0.9, at 6021fa1d | b1087555 |
+| --- | --- | --- |
+| `main`: a cold build of 40,000 steps, s | 34.6; 33.2; 33.4 | 23.1; 22.5; 23.4 |
+| one edit, added s | 0.180; 0.171; 0.156 | 0.136; 0.150; 0.133 |
+| nothing to run, s | 0.11; 0.11; 0.09 | 0.24; 0.16; 0.20 |
+| `stand-in-day --rate 14 --builds 280 --time-scale 0.3`: added p50, s | 1.50; 1.20; 1.06 | 0.18; 0.16; 0.19 |
+| its added p99, s | 5.65; 5.08; 5.16 | 0.57; 0.34; 0.33 |
+
+A build with nothing to run had become slower.

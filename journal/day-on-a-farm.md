@@ -149,3 +149,19 @@ The negative figure means that another build started that compile before the lat
 
 Since then a generator is kept off starved builders, and void runs have new rules. `load` now divides each hop into the timeline's phases.
 **Does Day pass its gates, and which queue or round trip makes up each hop?** One machine has no round trips, capped disks or cold builders, so it is the farm of 600 cores again, with a new seed.
+
+## The run at 2fffa51c
+
+It had seed 9203. Every output was right, but **it missed a gate**: 1,161,711 executions for 1,161,700 steps. Eight were handed back because an update of a BPF map found no memory, and three waited 1.1 s for their files on one machine.
+
+The 914 small builds added **1.36 s at the median, and 8.9 s at p99**. The tail was all refusals. One follower lost 36% of its processors to its host, and answered late. Admission took that for an overload, though the schedulers were 27% busy, and builds then waited up to 25 s to get in. Three cells were replaced and nine moved.
+
+| means of 20 builds around the median, ms | evaluate | queue | stage | run, beyond | seal | store | messages and record |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| configure | 30 | 14 | 84 | 30 | 73 | 18 | 17 |
+| compile | 92 | 15 | 48 | 45 | 0 | 9 | 18 |
+| archive | 2 | 0 | 27 | 12 | 3 | 50 | 103 |
+| link | 3 | 7 | 114 | 49 | 13 | 139 | 43 |
+| packaging | 3 | 5 | 104 | 12 | 0 | 7 | 20 |
+
+The client took 310 ms more. So staging is the largest part, and the queue the smallest. Builders and cache nodes were under 40% busy. A cache node's disk made 1,800 writes a second on average, and 2,400 at p90, of the 3,000 that it may.
