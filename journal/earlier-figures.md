@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-These were the figures of the manual until 0.8 had its own. They are of 0.4 unless they name another release.
+These were once the figures of the manual. Up to the [last section](#release-08), they are of 0.4 unless they name another release.
 
 ## Separate machines
 
@@ -150,3 +150,49 @@ From `load interfaces`, or by hand, on one busy machine and 0.2; one run each.
 | `up` with 4, 400 and 1,000 builders | 0.42; 4.0; 12 |
 | a builder's first hash of 5.5 GB of system files from the page cache, and later ones | 1.1; 0.34 |
 
+
+## Release 0.8
+
+On 1,000 builders, [Day](day-on-a-farm.md) added 1.45 s at the median and 4.72 s at p99, and Hard Day 20 and 128 s. Nobody watched those builds.
+
+### One machine
+
+A virtual machine with 32 cores (AMD EPYC) holds only the clients, 3 schedulers, 3 cache nodes and 8 builders of
+32 slots. The fake monorepo has 40,000 steps, with durations × 0.02, outputs × 0.05 and sources × 0.1.
+`small-day` is 120 builds of 3,000 steps at 1.2 a second, with durations × 0.5. Its commits land on the trunk ten builds later, one in 50 to a core header.
+
+Each row has all its runs, at `6bd31e91`, or `9debe6f3` for `small-day`. The host was very short of processors in the first of those.
+
+| workload | figures | target |
+| --- | --- | --- |
+| `small-day`, builds with at most 1,000 new steps: added p50, s | 0.95; 0.24; 0.26 | 0.25: **missed** twice |
+| added p99, s | 5.08; 1.18; 1.35 | 0.8: **missed** |
+| `main`: cold, s | 25.9; 25.9 | |
+| nothing to run, s | 0.10; 0.09 | |
+| one edit, added s | 0.22; 0.20 | 0.13: **missed** |
+| `listed`, a new client: nothing to run, s | 0.14; 0.14; 0.14 | 0.2: met |
+| one file changed, s | 0.22; 0.21; 0.19 | 0.3: met |
+| `trivial`, steps a second | 5,846; 5,946 | 7,000: **missed** |
+| `chain --steps 400`, ms a hop | 6.8; 6.7 | 5: **missed** |
+
+### Rougher figures
+
+Most are single runs, of somewhat earlier code, on a busy machine. Each link has the method.
+
+| workload | figure | target |
+| --- | --- | --- |
+| [`warm-storm`](warm-storm.md), 200 builds; `cold-storm`, beyond 1.25 cold builds | 12; 14 s | 7; 5: **missed** |
+| [`in-flight`](restarting-with-many-builds.md), 2,000 builds: a cached one; a killed leader; all schedulers restart | 0.17; 3.3; 16 s | 0.3: met; 3 and 10: **missed** |
+| [`straggler`](comparing-builders.md): added p99 ÷ that without it | 0.55 to 3.0 | 2: **missed** in two runs of six |
+| [`batch`](priorities.md): a normal build's added p99 | 0.2 s; 1.2 and 5.3 on a starved host | 1: met but for those |
+| [`speculate`](speculation.md): median total wait | × 0.84 | 0.6: **missed** |
+| [A compile's CPU](compared-copies.md) in builder and supervisor | about 7.5 ms | 9: met |
+| [A generator](habits.md) on a builder that lacks its 40,000 files; if no builder has lately run it | 0.12; 1.8 s | 0.5: met; **missed** |
+| [A one-line edit](edit-loop.md) through a generator, beyond ninja: seven real projects; OpenBLAS | 0.2 to 0.7; 1.3 s | 1: **missed** by one |
+| Cold CPU: real projects ÷ ninja's; [a tiny edge](cost-of-an-edge.md) beyond it | 1.15 to 1.5; 18 to 20 ms | 1.2: mostly **missed**; 20: met |
+| [A gateway](gateway.md)'s CPU ÷ Buildbarn's, not side by side: a hit by `gatewayload`; a hit and an action under Bazel | 0.3; 0.7 and 1.1 | 0.5: **missed** under Bazel |
+| Its look-ups; actions a second, with builders that start no process | 200,000; 7,600 and 10,600 | 100,000: met; 10,000: met once |
+| [`quarry ninja`](ninja-quick-builds.md): nothing changed ÷ ninja; one edit, beyond it | 2.0 to 4.7; 0.25 to 1.0 s | 2; 0.3: **missed** |
+| [A zone is lost or cut off](cache-roofline.md), under light load | 4.5 s at most | 5: met |
+
+A step that adds a file to one flat directory costs in proportion to that directory.
