@@ -165,3 +165,7 @@ The 914 small builds added **1.36 s at the median, and 8.9 s at p99**. The tail 
 | packaging | 3 | 5 | 104 | 12 | 0 | 7 | 20 |
 
 The client took 310 ms more. So staging is the largest part, and the queue the smallest. Builders and cache nodes were under 40% busy. A cache node's disk made 1,800 writes a second on average, and 2,400 at p90, of the 3,000 that it may.
+
+## The question for the sixth run
+
+Admission, the failed update, stores, evaluation and the placement of packaging have all changed since. **Does Day now pass its gates, and what does it add?** It is the same farm, with three voters and two other schedulers, and a new seed.
