@@ -107,3 +107,47 @@ Cells, owners, stopping for shares and resting of failing builders have never me
 
 Hard Day offers 17,800 steps a second, at about 30 ms of a builder's machine each, and must carry them after the loss of a zone. So it needs a core for each builder. With 24 cache nodes, nine schedulers and 16 drivers, all of 8 cores, that is 1,392 cores.
 [Stand-ins](capacity-of-schedulers.md) already pass 2 s at 15 builds a second, so the capacity is tried at 7, 10 and 14.
+
+### The capacity, at 9893a1d4
+
+It had seed 9307, durations × 0.405, and 992 builders, since one machine lost 60% of its time to its host and came late. At 7 builds a second **every gate passed**, with 1,282,471 executions for as many steps. The small builds added **1.40 s at the median and 3.31 s at p99**, so the capacity is under 7. We stopped there, to leave time for Hard Day.
+
+Nothing was full. Builders' machines were 24% busy, cache nodes' 28% and schedulers' 33%, and the hosts took another 12, 21 and 14%. The busiest evaluator had 4.2 cores, and no loop was over 0.39 busy. So the wait is round trips, syncs and waits for a processor, and more machines would not shorten it.
+
+| means of 20 builds around the median, ms | evaluate | stage | run, beyond | seal | store | messages and record |
+| --- | --- | --- | --- | --- | --- | --- |
+| configure | 50 | 69 | 18 | 7 | 37 | 47 |
+| compile | 133 | 37 | 23 | 0 | 8 | 89 |
+| archive | 2 | 18 | 6 | 1 | 16 | 82 |
+| link | 6 | 109 | 15 | 6 | 41 | 51 |
+| packaging | 17 | 57 | 15 | 0 | 7 | 101 |
+
+The client took 370 ms more. In the eight slowest builds, packaging staged for 0.92 s and ran 0.39 s too long.
+
+### Hard Day, at 57dd5813
+
+    load hard-day --hold --seed 9413 --compressible --linked --checkouts 80
+
+Durations were × 0.434. Two hundred builders were replaced at 60 s, by new processes with empty directories on the same machines. A zone's machines were destroyed at 148 s. Of 2,400 builds **none failed, hung or was wrong**, and 400 were superseded as planned.
+
+Beside a perfect farm, where no step runs twice, engineers' builds added **11.6 s at the median and 73 s at p99**. The run before had 20 and 128 s, with the allowance for reruns.
+
+**The headline figure, with that allowance, was lost.** One of the sixteen drivers ended with an error while all were listing their builds' steps, and we had kept only the first one's output. It may have been a listing that failed, or the gate on steps that ran though they were not open. We had also destroyed the builders by then, to save their cost. So this run cannot count as having passed every gate. A driver that fails now tells the first one why.
+
+We took the timelines of 29 engineers' builds in its place:
+
+| finding | evidence |
+| --- | --- |
+| The tail is the tests of 45 s that start again. | In 9 of the 29, such a test had lost 3 to 42 s in an earlier attempt. In two more it stood in the queue for 45 and 63 s, where a run on a killed builder counts. The allowance would excuse much of that, but hardly enough for a p99 of 2 s. |
+| Packaging stages for seconds. | It took 1 to 6 s in most builds after the first half minute. |
+| The leader changed without a fault, 28 s in. | The zone that was lost therefore had a voter and three cells, but no longer the leader. |
+| Evaluators were overloaded after the loss. | 201 builds were moved off one, 5 s after the loss, and 277 off another 75 s later. Schedulers' machines were about half busy, with peaks of 95%. |
+| Sound builders are rested. | The cluster rested a builder as slow 49 times, and only one had been made so. It rested one for failing tests five times. |
+
+Builders' machines were 51% busy, and cache nodes' 37%. Accepting a build took 2.7 s at p99.
+
+## A busy day, and a merge queue
+
+`busy-day` is a Day in which the half of the builds that follow events are CI's, at `batch`. Durations are fitted until all builds need 80% of the slots. CI's commits land like any other, so engineers inherit rebuilds that began at `batch`.
+
+`merge-queue` submits each state of the trunk when its last commit is first built, and that state lands 250 builds later. To land it when its build has ended would be truer. But the history would then depend on the farm, and several drivers could not derive it from the seed. So it prints how many states landed too early.

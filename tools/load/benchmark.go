@@ -134,7 +134,7 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	if b.drivers, err = joinDrivers(joining, b.firstDriver, max(b.members, 1), b.member, workload); err != nil {
 		return err
 	}
-	defer b.drivers.close()
+	defer func() { b.drivers.leave(err) }()
 	if b.parent != "" {
 		if b.parent, err = filepath.Abs(b.parent); err != nil {
 			return err

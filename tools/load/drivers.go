@@ -87,11 +87,30 @@ func (c *drivers) close() {
 	}
 }
 
+// leave closes the links. After a failure it first tells the others why, so that the first driver's report has that.
+func (c *drivers) leave(failure error) {
+	for _, l := range c.links {
+		if failure != nil && l.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
+			_ = json.NewEncoder(l).Encode(failure.Error()) // or they only see the link close
+		}
+	}
+	c.close()
+}
+
 // exchange adds to each member's map what the others have in theirs. It returns when all have called it.
 func exchange[T any](ctx context.Context, c *drivers, known map[int]T) (map[int]T, error) {
 	defer context.AfterFunc(ctx, c.close)()
 	send := func(l link) error { return json.NewEncoder(l).Encode(known) }
-	receive := func(l link) error { return l.Decode(&known) }
+	receive := func(l link) error {
+		var message json.RawMessage
+		var reason string
+		if err := l.Decode(&message); err != nil {
+			return err
+		} else if json.Unmarshal(message, &reason) == nil && reason != "" {
+			return fmt.Errorf("%s left: %s", l.RemoteAddr(), reason)
+		}
+		return json.Unmarshal(message, &known)
+	}
 	turns := []func(link) error{send, receive}
 	if c.place == 0 {
 		turns = []func(link) error{receive, send}
