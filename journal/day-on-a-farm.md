@@ -169,3 +169,35 @@ The client took 310 ms more. So staging is the largest part, and the queue the s
 ## The question for the sixth run
 
 Admission, the failed update, stores, evaluation and the placement of packaging have all changed since. **Does Day now pass its gates, and what does it add?** It is the same farm, with three voters and two other schedulers, and a new seed.
+
+## The run at 4fb7dbb1
+
+It had seed 9521. Every output was right, and no build was refused. But **it missed a gate by four runs**: 1,153,289 executions for 1,153,285 steps. All four were links that had waited a second for their files, three of them on one machine.
+
+The 925 small builds added **1.59 s at the median, 4.0 s at p90 and 8.6 s at p99**. That is worse than the 1.32 and 3.70 s of d33bf127. Seeds and machines differ between the runs, and each is a single one, so we cannot say how much of that is the code. Some larger builds also passed their bound, by up to 10 s.
+
+| means, ms | evaluate | queue | stage | run, beyond | seal | store | messages and record |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 builds around the median: configure | 13 | 11 | 86 | 46 | 10 | 44 | 34 |
+| compile | 135 | 0 | 60 | 47 | 0 | 7 | 75 |
+| archive | 6 | 2 | 24 | 9 | 3 | 56 | 37 |
+| link | 3 | 6 | 156 | 42 | 9 | 97 | 55 |
+| packaging | 7 | 26 | 68 | 12 | 0 | 10 | 30 |
+| the 9 slowest: configure | 18 | 604 | **4,428** | 29 | 50 | 25 | 40 |
+| link | 4 | 4 | **1,430** | **1,220** | 502 | 822 | 67 |
+| packaging | 3 | 22 | 315 | 680 | 0 | 10 | 60 |
+
+The median's sealing of the recipe fell from 73 to 10 ms. Little else moved, and the client still takes 320 ms. The tail has two new causes:
+
+| finding | evidence |
+| --- | --- |
+| Configure staged for seconds after cells were replaced. | A host of four cells lost up to 65% of its processors, and at 113 s all four were replaced as silent. Two of the four slowest builds began at 112 and 114 s, and their configure started 6.5 and 9.7 s late. Probably the new cells did not know which builders had the sources. |
+| Links and packaging piled up on one machine. | The first builders' machine was 71% busy, where the mean was 37%, and its host took only 3%. The other two of the four slowest builds lost 7.7 and 11.4 s there, and it had three of the void runs. We did not find out why it drew them. Placement has just begun to let bulky steps share a core, and to avoid machines with stolen time. |
+
+The cluster also rested 38 sound builders as slow.
+
+### What to try next
+
+- Keep what a cell knows of its builders' files through a change of its host, or have builders state it again.
+- Find out why one machine drew the links, and bound the bulky steps of a machine.
+- Staging is still the largest part of the median, at 390 ms in all.

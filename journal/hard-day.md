@@ -151,3 +151,15 @@ Builders' machines were 51% busy, and cache nodes' 37%. Accepting a build took 2
 `busy-day` is a Day in which the half of the builds that follow events are CI's, at `batch`. Durations are fitted until all builds need 80% of the slots. CI's commits land like any other, so engineers inherit rebuilds that began at `batch`.
 
 `merge-queue` submits each state of the trunk when its last commit is first built, and that state lands 250 builds later. To land it when its build has ended would be truer. But the history would then depend on the farm, and several drivers could not derive it from the seed. So it prints how many states landed too early.
+
+These are single runs with stand-ins, of a fortieth of the steps and builders, on three shared cores, at 4fb7dbb1.
+
+| `--part 0.025 --builds 750 --rate 4 --time-scale 1 --seed 7717` | total wait p50; p99, s |
+| --- | --- |
+| `stand-in-day` | 19.1; 46.0 |
+| `stand-in-merge-queue` | 9.1; 43.4 |
+| with `--speculate`, which wasted 3,007 runs beside 26,050 | 9.0; 36.3 |
+
+No state landed before it was built. The model had promised 0.48 of the median without speculation, which came true, and 0.3 with it, which did not. A part of a Day has few edits, so its median build probably runs little but configure and packaging, and leaves speculation nothing to gain.
+
+`stand-in-busy-day --part 0.025 --seed 7718` added 0.22 s at the median and **8.6 s at p99**, where the target is 2. The five slowest builds all waited for inherited steps, whose configure and compile had stood in line for 4.8 and 3.5 s. If CI began that rebuild at `batch`, the wait came before any engineer wanted it, and the perfect farm charges it to them all the same. We did not check that.
