@@ -43,3 +43,5 @@ This is RocksDB at 563d4b14, static, at `-O0`, with its small set of 325 tests. 
 A test's step takes about 90 ms beyond the time that CTest gives.
 
 **What is left.** CTest reads the list of every program, and with `PRE_TEST` asks for each program's size. So an edit to one test program can run the tests of all others again. To give each test a file of its own would mend that, but would mean writing CTest's properties back from its listing. And the steps of a recipe with git have another `PATH`, so they share no compile with those of `--no-git`.
+
+Release 7.8.3 of RocksDB, which lists its 301 tests after each link, was run once on the same cores. Cold, ninja took 298 s and Quarry 276, under changing load. All tests took 24.8 s beside CTest's 23.4. One line of the library took 7.4 s to a linked program, beside ninja's 4.9. At 563d4b14, 1.2 s of such an edit went to storing the archive and the program.
