@@ -1,6 +1,6 @@
 # Critical steps avoid crowded hosts
 
-**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder. Its first form probably did harm on a farm, and the present one has not run on any.
+**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder. Its first form showed no gain on a farm, and the present one has not run on any.
 
 ## The problem
 
@@ -21,4 +21,6 @@ Steal comes from `/proc/stat`, for the whole machine, since one idle core says l
 
 **A wrong guess:** that it was enough to draw more candidates when all of the usual ones drag. The emptiest builder was calm but full of bookings, so links still went to crowded hosts. Now more are drawn when any drags, until a calm one comes up.
 
-**A worse guess:** that a fixed twentieth of stolen time is usual. The part is of the time that a machine wants, so on a farm that is a third busy, most machines were beyond it. In the last Day, links and last steps piled up on one calm machine, which was 71% busy against 37%, and builds lost 8 to 11 s there. That this rule drew them is inferred: the Day before had no such machine, but [other changes of placement](herds.md#steps-that-left-their-bookings) came with it. The busier a machine, the smaller its stolen part, so nothing pushed back. Now only the excess over the pool's median counts, and half of the pool is always calm.
+**Another:** that a fixed twentieth of stolen time is usual. The part is of the time that a machine wants, so on a farm that is a third busy, most machines were beyond it, and a few calm ones would get all critical steps. Now only the excess over the pool's median counts, so half of the pool is always calm.
+
+That change followed the last Day, in which builds lost 8 to 11 s in links and last steps on one machine. It was 71% busy against 37%, and lost only 3% to its host. I first took that for a pile-up by this rule. But a dozen machines were calmer, and it ran a usual number of steps, wrote less than a calm one that was 47% busy, and was two or three times as busy even when idle. So it was probably a slow machine, which drag cannot see and so prefers. A machine's busy time would be the next sign to try.
