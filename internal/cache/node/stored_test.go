@@ -52,6 +52,9 @@ func TestAUsersStoredBytesCountOnce(t *testing.T) {
 			"ada": storeFor(t, builder, "ada", 1, chunk.Bytes+1, 50, 70_000), "bob": storeFor(t, builder, "bob", 2, 9000),
 		}
 		f.awaitStored(builder, want)
+		for _, m := range f.nodes {
+			m.awaitHolds(content.RefOf(noise(2<<16, 9000)))
+		}
 		storeFor(t, builder, "eve", 2, 9000) // which is there already
 		f.nodes[0].stop()
 		f.awaitStored(builder, want)
