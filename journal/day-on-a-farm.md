@@ -192,12 +192,12 @@ The median's sealing of the recipe fell from 73 to 10 ms. Little else moved, and
 | finding | evidence |
 | --- | --- |
 | Configure staged for seconds after cells were replaced. | A host of four cells lost up to 65% of its processors, and at 113 s all four were replaced as silent. Two of the four slowest builds began at 112 and 114 s, and their configure started 6.5 and 9.7 s late. Probably the new cells did not know which builders had the sources. |
-| Links and packaging piled up on one machine. | The first builders' machine was 71% busy, where the mean was 37%, and its host took only 3%. The other two of the four slowest builds lost 7.7 and 11.4 s there, and it had three of the void runs. We did not find out why it drew them. Placement has just begun to let bulky steps share a core, and to avoid machines with stolen time. |
+| Links and packaging were slow on one machine. | The first builders' machine was 71% busy, where the mean was 37%, and its host took only 3%. The other two of the four slowest builds lost 7.7 and 11.4 s there, and it had three of the void runs. We first suspected a pile-up. But it ran a usual number of steps, so it was probably [a slow machine](crowded-hosts.md) that shows no stolen time. |
 
 The cluster also rested 38 sound builders as slow.
 
 ### What to try next
 
 - Keep what a cell knows of its builders' files through a change of its host, or have builders state it again.
-- Find out why one machine drew the links, and bound the bulky steps of a machine.
+- Let placement see a slow machine that shows no stolen time.
 - Staging is still the largest part of the median, at 390 ms in all.
