@@ -17,7 +17,9 @@ var (
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	tree := sourceTree(t)
-	for _, page := range append(filesUnder(t, tree, "docs", ".md"), "README.md", "CHANGELOG.md", "examples/README.md", "journal/README.md", "journal/bugs/README.md") {
+	others := []string{"README.md", "CHANGELOG.md", "examples/README.md", "journal/README.md", "journal/bugs/README.md"}
+	pages := slices.Concat(filesUnder(t, tree, "docs", ".md"), filesUnder(t, tree, "journal/bugs/parts", ".md"), others)
+	for _, page := range pages {
 		for _, link := range localLink.FindAllStringSubmatch(read(t, tree, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {

@@ -36,6 +36,11 @@ func inSeveralCells(script func(*cluster)) func(*cluster) {
 	}
 }
 
+// Any change of the deciders moves the seeds that would show such a failure, so it tries many.
+func TestNoStormOfSeveralCellsFailsAStepThatALargerBuilderCouldHold(t *testing.T) {
+	eachSeed(t, 0, 300, func(seed uint64) error { return simulate(seed, nil, inSeveralCells(overflowStorm)) })
+}
+
 // The batch steps have one home, so some hold the other cell's slots. The later build needs all slots at once.
 func TestBatchStepsMakeWayOnBorrowedBuildersToo(t *testing.T) {
 	t.Parallel()
