@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -161,7 +162,14 @@ func under(t *testing.T, command, role string) string {
 }
 
 func TestATreeDeeperThanTheDescriptorsIsMeasuredAndRemoved(t *testing.T) {
-	if got := under(t, "ulimit -n 128", "nest"); got != "<nil>\npassed its limit of 2 MiB of disk <nil>\n<nil> <nil>\n" {
+	// The kernel holds a sender to its limit for the descriptors that all of its user's programs have in flight. So with
+	// this low one, other tests can keep the sandbox from starting, before there is any tree.
+	got := under(t, "ulimit -n 128", "nest")
+	for tries := 0; tries < 30 && strings.Contains(got, syscall.ETOOMANYREFS.Error()); tries++ {
+		time.Sleep(time.Second)
+		got = under(t, "ulimit -n 128", "nest")
+	}
+	if got != "<nil>\npassed its limit of 2 MiB of disk <nil>\n<nil> <nil>\n" {
 		t.Errorf("%.500s", got)
 	}
 }
