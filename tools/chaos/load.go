@@ -101,7 +101,7 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 }
 
 // scenario submits one job and follows it to its end, as some user might.
-func (l *load) scenario(s session, rng *rand.Rand) error {
+func (l *load) scenario(s session, rng *rand.Rand) (err error) {
 	if s.client.Bazelrc != "" && rng.IntN(4) == 0 {
 		return l.action(s, rng)
 	}
@@ -146,11 +146,29 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 	if build.ID == "" {
 		return s.err
 	}
+	// Further builds are followed beside this one. While one waits for slots, another may end and be forgotten.
+	var others errgroup.Group
+	defer func() { err = cmp.Or(err, others.Wait()) }()
+	follow := func(own session, act func(*session)) {
+		others.Go(func() error {
+			act(&own)
+			return own.err
+		})
+	}
 	if cancel {
 		time.Sleep(time.Duration(rng.IntN(400)) * time.Millisecond)
-		if !s.cancel(job, build.ID) {
+		if job.Group == "" && s.ask(record.OpCancel, build.ID).Exit != 0 {
 			return s.err
 		}
+	}
+	if cancel && job.Group != "" {
+		next := job
+		next.Endless, next.Key = false, job.Key+"-next"
+		if s.submit(next).ID == "" {
+			return s.err
+		}
+		next.Detach = false
+		follow(s, func(s *session) { s.submit(next) })
 	}
 	if job.Key != "" && oneIn(4) {
 		again := job
@@ -161,7 +179,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 			again.User += " too" // the same key, and another build
 		}
 		if twin := s.submit(again); l.retention > 0 && twin.ID != "" && twin.ID != build.ID {
-			s.ask(record.OpWait, twin.ID) // the check would come too late
+			follow(s, func(s *session) { s.ask(record.OpWait, twin.ID) }) // the check would come too late
 		}
 	}
 	if !build.Ended() {
@@ -211,15 +229,6 @@ func (s *session) send(job workload.Job) (e record.Event) {
 		e, s.err = s.client.Submit(s.ctx, job)
 	}
 	return e
-}
-
-// cancel reports whether the job's build must now end. One of a group is superseded instead.
-func (s *session) cancel(job workload.Job, id string) bool {
-	if job.Group == "" {
-		return s.ask(record.OpCancel, id).Exit == 0
-	}
-	job.Endless, job.Detach, job.Key = false, false, job.Key+"-next"
-	return s.submit(job).ID != ""
 }
 
 func (s *session) ask(op record.Op, subject string) (e record.Event) {
