@@ -162,6 +162,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Fresh pages](fresh-pages.md) | A new virtual machine's pages are dear. Dropping them behind a reader could hang a killed builder, and was taken out. |
 | [Sealing ahead](sealing-ahead.md) | While a long generator runs, its last text is sealed among the new inputs, and stored. |
 | [Habits](habits.md) | A generator waits only for the files that it read last time. |
+| [A sample outlasts its cell](lasting-samples.md) | A new epoch, or an old sample, no longer makes every generator fetch its whole tree. |
 | [Views](views.md) | One FUSE server, whose answers the kernel caches for ever. A view changes by the difference of trees. |
 | [The system is a tree like any other](system-tree.md) | It is imported in place and checked on each read, so no result depends on noticing a change. |
 | [A step's private files](private-files.md) | A tmpfs for each cell, reached by descriptor. `size=0` would have left nothing to count. |

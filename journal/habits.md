@@ -9,8 +9,8 @@
 | Remember on each builder what a command read | Tried earlier. The builder that needs it is the one that has never run the command. |
 | **Pass that list through the leader, and fetch only it** | Chosen. A foreseen read never waits, so a generator that keeps its habit runs no risk. |
 
-The list travels with the generator's sample, which the leader keeps for an hour. It comes from the FUSE server, which marks each inode that it has read. So a warm builder can give it too, though the kernel answers most of its reads.
-Only generators have one, and only if their tree weighs 32 MiB and they read under a quarter of it. Without one, as in a first run or just after a new leader, all is fetched as before.
+The list travels with the generator's sample, which is [renewed each hour, and outlasts a cell](lasting-samples.md). It comes from the FUSE server, which marks each inode that it has read. So a warm builder can give it too, though the kernel answers most of its reads.
+Only generators have one, and only if their tree weighs 32 MiB and they read under a quarter of it. Without one, as in a first run, all is fetched as before.
 
 **Nothing else is fetched,** unless 64 reads have had to wait. Fetching the rest in the background would halve the generator's share of a single core, for files that nobody opens.
 

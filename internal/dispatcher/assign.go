@@ -158,7 +158,7 @@ func (as *assigner) leaseAs(
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command),
 		Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0,
-		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
+		Sample: wire.FromMounts(as.placer.TakeSample(as.describe(t))), FailedRuns: uint32(t.failed),
 		BackedUp: t.backedUp, Memory: a.memory, Usual: t.usual.Microseconds(), Tentative: t.tentative,
 		Unhurried: u.unhurried, User: []byte(a.owner.user), Backdate: uint32(a.owner.backdate),
 	}

@@ -416,7 +416,7 @@ func TestAGeneratorWithAHabitSpreadsWithoutItsTree(t *testing.T) {
 	for i := range 100 {
 		f.addBuilder(strconv.Itoa(i), 32)
 	}
-	f.sample = []content.Mount{{Path: step.HabitName, Node: content.File(content.Empty, false)}}
+	f.sample = habit
 	f.warmUp(f.builders[0])
 	for i := range 30 {
 		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
@@ -426,5 +426,68 @@ func TestAGeneratorWithAHabitSpreadsWithoutItsTree(t *testing.T) {
 		if len(b.running) > 2 || len(b.prefetches) > 0 {
 			t.Errorf("%s runs %d, and fetches %d trees", b.name, len(b.running), len(b.prefetches))
 		}
+	}
+}
+
+var habit = []content.Mount{{Path: step.HabitName, Node: content.File(content.Empty, false)}}
+
+// configureOften starts a generator for thirty commits, none of which ends. It returns how many leases had no sample,
+// and how many builders were told to fetch the whole tree.
+func (f *farm) configureOften() (bare, fetching int) {
+	for i := range 30 {
+		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
+		f.pass(3 * tick)
+	}
+	leases := 0
+	for _, b := range f.builders {
+		fetching += len(b.prefetches)
+		for _, lease := range b.running {
+			if leases++; len(lease.GetSample()) == 0 {
+				bare++
+			}
+		}
+	}
+	if leases != 30 {
+		f.t.Fatalf("%d generators have started, want 30", leases)
+	}
+	return bare, fetching
+}
+
+func TestAGeneratorKeepsItsSampleInTheNextEpoch(t *testing.T) {
+	for name, holdersCell := range map[string]uint32{"with its builder": 0, "without its builder": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			for i := range 100 {
+				f.addBuilder(strconv.Itoa(i), 32)
+			}
+			f.sample = habit
+			f.warmUp(f.builders[0])
+			for _, seen := range f.roster {
+				if len(seen.GetWarm()) > 0 {
+					seen.Cell = holdersCell
+				}
+			}
+			f.builders = f.builders[holdersCell:]
+			f.elect()
+			for _, b := range f.builders {
+				f.connect(b)
+			}
+			if bare, fetching := f.configureOften(); bare+fetching > 0 {
+				t.Errorf("%d leases have no sample, and %d builders fetch the tree", bare, fetching)
+			}
+		})
+	}
+}
+
+func TestOneRunRenewsAnOldSampleWhileTheOthersUseIt(t *testing.T) {
+	f := newFarm(t)
+	for i := range 4 {
+		f.addBuilder(strconv.Itoa(i), 32)
+	}
+	f.sample = habit
+	f.warmUp(f.builders[0])
+	f.pass(time.Hour)
+	if bare, fetching := f.configureOften(); bare != 1 || fetching > 0 {
+		t.Errorf("%d leases have no sample, and %d builders fetch the tree", bare, fetching)
 	}
 }

@@ -1860,9 +1860,11 @@ func (x *PlatformCells) GetCount() uint32 {
 
 // A step, in any commit, whose large inputs a builder holds.
 type WarmLineage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Weight        int64                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Weight int64                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Of a generator: what its leases name. See Lease.sample.
+	Sample        []*NamedNode `protobuf:"bytes,3,rep,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,6 +1911,13 @@ func (x *WarmLineage) GetWeight() int64 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *WarmLineage) GetSample() []*NamedNode {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
 }
 
 // Moves records of observations into groups: see package evaluator/reuse.
@@ -2206,10 +2215,12 @@ const file_fact_proto_rawDesc = "" +
 	"\rPlatformCells\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"7\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"k\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x03R\x06weight\";\n" +
+	"\x06weight\x18\x02 \x01(\x03R\x06weight\x122\n" +
+	"\x06sample\x18\x03 \x03(\v2\x14.quarry.v1.NamedNodeB\x04\x80\xb5\x18\n" +
+	"R\x06sample\";\n" +
 	"\fRecordsMoved\x12+\n" +
 	"\x05moves\x18\x01 \x03(\v2\x15.quarry.v1.RecordMoveR\x05moves\"\xa8\x01\n" +
 	"\n" +
@@ -2274,6 +2285,7 @@ var file_fact_proto_goTypes = []any{
 	(*Ref)(nil),             // 36: quarry.v1.Ref
 	(*TraceEntry)(nil),      // 37: quarry.v1.TraceEntry
 	(*Origin)(nil),          // 38: quarry.v1.Origin
+	(*NamedNode)(nil),       // 39: quarry.v1.NamedNode
 }
 var file_fact_proto_depIdxs = []int32{
 	22, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
@@ -2321,13 +2333,14 @@ var file_fact_proto_depIdxs = []int32{
 	17, // 42: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
 	15, // 43: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
 	18, // 44: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	21, // 45: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	36, // 46: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	39, // 45: quarry.v1.WarmLineage.sample:type_name -> quarry.v1.NamedNode
+	21, // 46: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	36, // 47: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }

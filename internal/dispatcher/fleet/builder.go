@@ -277,14 +277,18 @@ func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
 
 func fromLineages(lineages []placement.Lineage) (held []*wire.WarmLineage) {
 	for _, lineage := range lineages {
-		held = append(held, &wire.WarmLineage{Key: lineage.Key[:], Weight: lineage.Weight})
+		held = append(held, &wire.WarmLineage{
+			Key: lineage.Key[:], Weight: lineage.Weight, Sample: wire.FromMounts(lineage.Sample),
+		})
 	}
 	return held
 }
 
 func toLineages(held []*wire.WarmLineage) (lineages []placement.Lineage) {
 	for _, lineage := range held {
-		lineages = append(lineages, placement.Lineage{Key: wire.ToDigest(lineage.GetKey()), Weight: lineage.GetWeight()})
+		lineages = append(lineages, placement.Lineage{
+			Key: wire.ToDigest(lineage.GetKey()), Weight: lineage.GetWeight(), Sample: wire.ToMounts(lineage.GetSample()),
+		})
 	}
 	return lineages
 }

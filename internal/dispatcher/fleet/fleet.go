@@ -93,11 +93,11 @@ func New[B, P any](
 		p.proposed = p.Image
 	}
 	for _, seen := range recorded() {
-		if int(seen.GetCell()) == cell && seen.GetUp() {
-			f.restore(seen).expected = true
+		if int(seen.GetCell()) != cell { // a division may have brought its generators here
+			placer.Inherit(toLineages(seen.GetWarm()))
+		} else if b := f.restore(seen); seen.GetUp() {
+			b.expected = true
 			f.rollCall.expected++
-		} else if int(seen.GetCell()) == cell {
-			f.restore(seen)
 		}
 	}
 	return f

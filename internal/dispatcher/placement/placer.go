@@ -269,7 +269,7 @@ func (p *Placer) Finish(s *Step, b *Builder, r Run, outcome Outcome) {
 	if r.builder == nil {
 		s.heldBy(b)
 	}
-	if p.Sample(s) == nil { // with one, the builder may have fetched only a part
+	if p.sampleOf(s.lineage) == nil { // with one, the builder may have fetched only a part
 		p.measure(b, r.missing, outcome.Staging)
 	}
 	for _, output := range outcome.Outputs {

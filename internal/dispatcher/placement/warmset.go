@@ -166,10 +166,11 @@ func (w *warmSet) bestSpare(pool iter.Seq[*Builder], suits func(*Builder) bool) 
 	return best
 }
 
-// A Lineage is a heavy one that a builder holds, in the form in which it passes to the next leader.
+// A Lineage is a heavy one that a builder holds, in the form in which it passes to the next epoch.
 type Lineage struct {
 	Key    content.Digest
 	Weight int64
+	Sample []content.Mount // only a generator has one
 }
 
 // WarmthChanged reports whether Warmth would differ from its last answer.
@@ -179,18 +180,25 @@ func (b *Builder) WarmthChanged() bool { return b.warmChanged }
 func (b *Builder) Warmth() (lineages []Lineage) {
 	b.warmChanged = false
 	for _, w := range b.warmFor {
-		lineages = append(lineages, Lineage{w.key, w.lineage.weight})
+		held := Lineage{Key: w.key, Weight: w.lineage.weight}
+		if known := w.lineage.sample; known != nil {
+			held.Sample = known.file
+		}
+		lineages = append(lineages, held)
 	}
 	return lineages
 }
 
-// Restore takes what Warmth told an earlier leader.
+// Restore takes what Warmth told an earlier epoch, or another cell.
 func (p *Placer) Restore(b *Builder, lineages []Lineage) {
+	p.Inherit(lineages)
 	for _, held := range lineages {
 		lineage := p.part(held.Key)
 		lineage.weight = held.Weight
 		lineage.holders.SetBit(&lineage.holders, b.bit, 1)
-		lineage.keepWarm(held.Key, b)
+		if w := lineage.keepWarm(held.Key, b); len(held.Sample) > 0 {
+			w.generator = true
+		}
 	}
 	b.warmChanged = false
 }
