@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"regexp"
 	"strings"
 	"time"
 
@@ -17,12 +16,13 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/dashboard"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // usableSecret is one that nobody guesses, and that a header carries unchanged.
-var usableSecret = regexp.MustCompile(`^[!-~]{24,1000}$`)
+var usableSecret = lazy.Regexp(`^[!-~]{24,1000}$`)
 
 type urlJSON struct {
 	URL string `json:"url"`
@@ -116,7 +116,7 @@ func (d *dashboardCommand) audience() (none dashboard.Audience, _ error) {
 	secret := strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
 	if err != nil {
 		return none, usageErrorf("--proxy-secret: %w", err)
-	} else if !usableSecret.MatchString(secret) {
+	} else if !usableSecret().MatchString(secret) {
 		return none, usageErrorf("--proxy-secret: %s must hold one word of 24 to 1,000 ASCII characters, "+
 			"as 'openssl rand -hex 32' prints", d.secretFile)
 	}

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -37,14 +37,14 @@ func isEvents(text io.Reader) bool {
 	lines := bufio.NewScanner(text)
 	lines.Buffer(nil, 64<<20)
 	for lines.Scan() {
-		if !eventStart.Match(lines.Bytes()) {
+		if !eventStart().Match(lines.Bytes()) {
 			return false
 		}
 	}
 	return lines.Err() == nil
 }
 
-var eventStart = regexp.MustCompile(`^\{"event":"(step_started|step_ended|build_ended)","time":"[^"]+","build":"`)
+var eventStart = lazy.Regexp(`^\{"event":"(step_started|step_ended|build_ended)","time":"[^"]+","build":"`)
 
 const mostUnwrittenBytes = 64 << 10
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/git"
 	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/gobuild"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -185,14 +186,14 @@ func movedOptions(options []string, dir, resolved string) (moved []string) {
 	either := regexp.QuoteMeta(dir) + "|" + regexp.QuoteMeta(resolved)
 	inProject := regexp.MustCompile(`((?:^|[=\s'"\[])(?:-\w+)?)(?:` + either + `)($|[/\s'"\]])`)
 	for _, option := range options {
-		moved = append(moved, listItem.ReplaceAllStringFunc(option, func(item string) string {
+		moved = append(moved, listItem().ReplaceAllStringFunc(option, func(item string) string {
 			return inProject.ReplaceAllString(item, "${1}"+offline.ProjectDir+"${2}")
 		}))
 	}
 	return moved
 }
 
-var listItem = regexp.MustCompile(`[^;:,]+`)
+var listItem = lazy.Regexp(`[^;:,]+`)
 
 func (c *initCommand) recipe(targets, options []string) (map[string]any, error) {
 	dir, err := filepath.Abs(c.dir)

@@ -7,17 +7,17 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strings"
 
 	"golang.org/x/term"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja"
 	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // colour matches the escapes with which compilers colour their messages.
-var colour = regexp.MustCompile("\x1b\\[[0-9;]*[mK]")
+var colour = lazy.Regexp("\x1b\\[[0-9;]*[mK]")
 
 // A ninjaReporter shows edges as ninja does: on standard output, unless that is for JSON.
 type ninjaReporter struct {
@@ -70,7 +70,7 @@ func (r *ninjaReporter) Edge(event ninja.Event) {
 func (r *ninjaReporter) print(text string) {
 	r.erase()
 	var line strings.Builder
-	for _, escape := range colour.FindAllString(text, -1) {
+	for _, escape := range colour().FindAllString(text, -1) {
 		var before string
 		before, text, _ = strings.Cut(text, escape)
 		if line.WriteString(safe.Text(before)); r.colourful {

@@ -9,11 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/project"
 	"github.com/quarrylabs/quarry/internal/project/junit"
 	"github.com/quarrylabs/quarry/internal/project/testplan"
@@ -73,13 +73,13 @@ func (b *testBuild) drop(steps []string) {
 	})
 }
 
-var runSuffix = regexp.MustCompile(` \(run \d+\)$`)
+var runSuffix = lazy.Regexp(` \(run \d+\)$`)
 
 // resultsOf takes a build whose generator has made the steps of the tests.
 func resultsOf(outcome *testplan.Outcome) (results []junit.Run, names []string) {
 	for _, name := range slices.Sorted(maps.Keys(outcome.Steps)) {
 		if run, isTest := strings.CutPrefix(name, project.TestPrefix); isTest {
-			test := runSuffix.ReplaceAllString(run, "")
+			test := runSuffix().ReplaceAllString(run, "")
 			results, names = append(results, testplan.ResultOf(test, run, outcome.Steps[name])), append(names, test)
 		}
 	}

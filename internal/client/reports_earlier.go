@@ -8,10 +8,10 @@ import (
 	"net/url"
 	"os"
 	"path"
-	"regexp"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -58,7 +58,7 @@ func escapedName(name string) string {
 	return step.Shorten(url.PathEscape(name), nameBytes) + "^"
 }
 
-var idEnding = regexp.MustCompile(`\^[0-9a-f]{16}$`)
+var idEnding = lazy.Regexp(`\^[0-9a-f]{16}$`)
 
 // earlier returns what lies in the directory of a needed step, if the step declares a report of that name, or an earlier
 // build of this origin left one there. If some steps are not known, it returns all that those builds left.
@@ -88,7 +88,7 @@ func (d reportsDirectory) earlier(ctx context.Context) (found []string, _ error)
 		if err != nil {
 			return nil, err
 		}
-		owner := idEnding.ReplaceAllLiteralString(dirs[0], "^")
+		owner := idEnding().ReplaceAllLiteralString(dirs[0], "^")
 		for _, member := range members {
 			name := path.Join(dirs[0], member.Name())
 			// A link to a directory is entered, so that what lies behind it is refused by name.
@@ -96,7 +96,7 @@ func (d reportsDirectory) earlier(ctx context.Context) (found []string, _ error)
 			switch {
 			case (isStep[owner] || d.needs.partial) && (!isDir || !leadsToStep[name]) && d.isAsLeft(ctx, marked, name):
 				found = append(found, name)
-			case isDir && leadsToStep[idEnding.ReplaceAllLiteralString(name, "^")]:
+			case isDir && leadsToStep[idEnding().ReplaceAllLiteralString(name, "^")]:
 				dirs = append(dirs, name)
 			case owner != "." && isDeclared[owner+"/"+member.Name()]: // no step has the top for its own
 				found = append(found, name)

@@ -5,16 +5,16 @@ import (
 	"context"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // keyLine finds the first line of a private key, in PEM or in JSON. That line is in no other key.
-var keyLine = regexp.MustCompile(`BEGIN PRIVATE KEY-----(?:\s|\\[rn])+([A-Za-z0-9+/]{64})`)
+var keyLine = lazy.Regexp(`BEGIN PRIVATE KEY-----(?:\s|\\[rn])+([A-Za-z0-9+/]{64})`)
 
 const keyLineBytes = trust.KeyLineBytes
 
@@ -47,7 +47,7 @@ func (s withholdingStore) guard(bundle *content.Bundle) error {
 		secrets = append(secrets, text...)
 	}
 	var keys []trust.KeyMark
-	for _, found := range keyLine.FindAllSubmatch(secrets, -1) {
+	for _, found := range keyLine().FindAllSubmatch(secrets, -1) {
 		keys = append(keys, trust.MarkOf(found[1]))
 	}
 	for _, path := range s.paths { // after the files, so that a renewal in between hides nothing

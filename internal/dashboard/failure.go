@@ -3,12 +3,11 @@ package dashboard
 import (
 	"context"
 	"errors"
-	"regexp"
 	"strings"
-	"sync"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -19,9 +18,7 @@ const (
 )
 
 // errorLine matches how compilers, linkers and test runners report errors, and not a flag or a file with "error" in its name.
-var errorLine = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(^|\s)(?i:error|fatal|panic)(\[\w+\]| [A-Z]+\d+)?:|undefined reference|^(--- )?FAIL(ED)?\b|^Traceback \(`)
-})
+var errorLine = lazy.Regexp(`(^|\s)(?i:error|fatal|panic)(\[\w+\]| [A-Z]+\d+)?:|undefined reference|^(--- )?FAIL(ED)?\b|^Traceback \(`)
 
 // A logExcerpt is a few lines of a log. Its zero value is none.
 type logExcerpt struct {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 var (
@@ -32,13 +33,13 @@ var counts = map[string]func(value string) bool{
 }
 
 // ownIgnoreRule matches the setting by which one submodule is passed over.
-var ownIgnoreRule = regexp.MustCompile(`^submodule\..*\.ignore$`)
+var ownIgnoreRule = lazy.Regexp(`^submodule\..*\.ignore$`)
 
 func (q *inquiry) askSettings() {
 	listing := q.git("", "config", "-z", "--list")
 	if _, err := os.Lstat(q.checkout.Top + "/.gitmodules"); err == nil {
 		// A file that git cannot parse has stopped the status already, or does not matter.
-		rules, _ := q.checkout.run(q.ctx, "", "config", "-z", "--file=.gitmodules", "--get-regexp", ownIgnoreRule.String())
+		rules, _ := q.checkout.run(q.ctx, "", "config", "-z", "--file=.gitmodules", "--get-regexp", ownIgnoreRule().String())
 		listing = rules + listing
 	}
 	values := map[string]string{}
@@ -48,7 +49,7 @@ func (q *inquiry) askSettings() {
 	}
 	found := map[string]bool{}
 	for name, value := range values {
-		if ownIgnoreRule.MatchString(name) {
+		if ownIgnoreRule().MatchString(name) {
 			name = answers.IgnoresSubmodules
 		}
 		if matters := counts[name]; matters != nil && matters(value) {

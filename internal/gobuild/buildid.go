@@ -12,14 +12,15 @@ import (
 	"io"
 	"os"
 	"path"
-	"regexp"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // spell writes a hash as a part of a build ID.
 func spell(sum [sha256.Size]byte) string { return base64.RawURLEncoding.EncodeToString(sum[:15]) }
 
-var archiveID = regexp.MustCompile(`\nbuild id "([\w-]{20}/[\w-]{20})"\n`)
+var archiveID = lazy.Regexp(`\nbuild id "([\w-]{20}/[\w-]{20})"\n`)
 
 // readBuildID returns that of an archive: the hash of its action, a slash, and the hash of its content.
 func readBuildID(archive string) (string, error) {
@@ -29,7 +30,7 @@ func readBuildID(archive string) (string, error) {
 	}
 	defer file.Close()
 	head, err := io.ReadAll(io.LimitReader(file, 4096))
-	if match := archiveID.FindSubmatch(head); match != nil && err == nil {
+	if match := archiveID().FindSubmatch(head); match != nil && err == nil {
 		return string(match[1]), nil
 	}
 	return "", cmp.Or(err, fmt.Errorf("%s has no build ID", archive))
@@ -70,7 +71,7 @@ func stamp(name, id string) error {
 // forgetAction blanks the hash of the action in the build ID of an archive. No importer uses it, and without it an edit
 // that changes no code runs none of them again.
 func forgetAction(archive []byte) []byte {
-	id := string(archiveID.FindSubmatch(archive)[1])
+	id := string(archiveID().FindSubmatch(archive)[1])
 	return bytes.ReplaceAll(archive, []byte(id), []byte(strings.Repeat("-", len(path.Dir(id)))+"/"+path.Base(id)))
 }
 

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // A Choice says which tests to run, and how often. Each step of a chosen test leaves a JUnit report.
@@ -84,7 +86,7 @@ func readChoice(text string) (c chooser, err error) {
 	return c, err
 }
 
-var listedTest = regexp.MustCompile(`\{"((?:Test|Fuzz|Example)[^"]*)", _x?test\.`)
+var listedTest = lazy.Regexp(`\{"((?:Test|Fuzz|Example)[^"]*)", _x?test\.`)
 
 // choose says whether any test of a package is to run, and gives the flags for its program.
 // If go cannot list the tests, one of them may match.
@@ -98,7 +100,7 @@ func (p *planner) choose(root *goPackage) (flags []string, isChosen bool) {
 	}
 	text, err := os.ReadFile(main.GoFiles[0])
 	var names []string
-	for _, match := range listedTest.FindAllStringSubmatch(string(text), -1) {
+	for _, match := range listedTest().FindAllStringSubmatch(string(text), -1) {
 		if p.choice.pattern.MatchString(match[1]) {
 			names = append(names, match[1])
 		}

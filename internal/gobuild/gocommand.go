@@ -10,9 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // goCommand is a go, with the directory and the further variables that it runs with.
@@ -102,7 +103,7 @@ var knownFlags = map[string][]string{
 	"trimpath": nil, "v": nil, "vet": nil,
 }
 
-var flagWord = regexp.MustCompile(`'[^']*'|"[^"]*"|\S+`)
+var flagWord = lazy.Regexp(`'[^']*'|"[^"]*"|\S+`)
 
 // splitFlag returns no name for a word that is no flag.
 func splitFlag(word string) (name, value string) {
@@ -117,7 +118,7 @@ func splitFlag(word string) (name, value string) {
 
 // flagsOfImports leaves out of a value of GOFLAGS what holds only for the packages on the command line.
 func flagsOfImports(text string) string {
-	return flagWord.ReplaceAllStringFunc(text, func(word string) string {
+	return flagWord().ReplaceAllStringFunc(text, func(word string) string {
 		name, value := splitFlag(word)
 		if value = strings.TrimSpace(value); (name == "gcflags" || name == "asmflags") && (value == "" || value[0] == '-') {
 			return ""
@@ -129,11 +130,11 @@ func flagsOfImports(text string) string {
 // parseFlags reads a value of GOFLAGS.
 func parseFlags(text string) (map[string]string, error) {
 	flags := map[string]string{}
-	for _, word := range flagWord.FindAllString(text, -1) {
+	for _, word := range flagWord().FindAllString(text, -1) {
 		name, value := splitFlag(word)
 		if name == "" {
 			return nil, fmt.Errorf("%s is no flag of go; write each as -flag or -flag=value", word)
-		} else if workPath.MatchString(value) {
+		} else if workPath().MatchString(value) {
 			return nil, fmt.Errorf("the flag %s holds what go prints for its own directories, so it would be changed", word)
 		} else if values, known := knownFlags[name]; !known || values != nil && !slices.Contains(values, value) {
 			return nil, fmt.Errorf("the flag %s does not work package by package; run go in a step of your own for that", word)

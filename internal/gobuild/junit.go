@@ -4,9 +4,10 @@ package gobuild
 
 import (
 	"encoding/xml"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 const reportFile = "junit.xml"
@@ -34,7 +35,7 @@ type testCase struct {
 // frame begins each line that package testing prints about a test, even in the midst of one of the test's own.
 const frame = "\x16"
 
-var testEvent = regexp.MustCompile(`^\s*(?:=== (RUN|NAME|CONT|PAUSE)|--- (PASS|FAIL|SKIP):) *(\S*)(?: \(([\d.]+)s\))?`)
+var testEvent = lazy.Regexp(`^\s*(?:=== (RUN|NAME|CONT|PAUSE)|--- (PASS|FAIL|SKIP):) *(\S*)(?: \(([\d.]+)s\))?`)
 
 // readTests also returns a log without the output of tests that have passed. failure is that of the whole step, or nil.
 func readTests(importPath, printed string, failure error) (suite testSuite, log string) {
@@ -43,7 +44,7 @@ func readTests(importPath, printed string, failure error) (suite testSuite, log 
 	for line := range strings.Lines(printed) {
 		own, framed, isFramed := strings.Cut(line, frame)
 		current.printed.WriteString(own)
-		event := testEvent.FindStringSubmatch(framed)
+		event := testEvent().FindStringSubmatch(framed)
 		switch {
 		case event != nil && event[1] == "RUN":
 			current = &testCase{Name: event[3], Class: importPath}

@@ -11,10 +11,11 @@ import (
 	"fmt"
 	"hash"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 type kind string
@@ -93,11 +94,11 @@ type script struct {
 }
 
 var (
-	objdirName   = regexp.MustCompile(`\$WORK/b\d+/`)
-	hereDocument = regexp.MustCompile(`^cat >(\S+) << .EOF. # internal$`)
-	echo         = regexp.MustCompile(`^echo (?:-n|'(.*)') > (\S+) # internal$`)
-	copying      = regexp.MustCompile(`^cp (.*) (\$WORK/.*)$`)
-	assignment   = regexp.MustCompile(`^(\w+)='([^']*)' `)
+	objdirName   = lazy.Regexp(`\$WORK/b\d+/`)
+	hereDocument = lazy.Regexp(`^cat >(\S+) << .EOF. # internal$`)
+	echo         = lazy.Regexp(`^echo (?:-n|'(.*)') > (\S+) # internal$`)
+	copying      = lazy.Regexp(`^cp (.*) (\$WORK/.*)$`)
+	assignment   = lazy.Regexp(`^(\w+)='([^']*)' `)
 )
 
 // parseScript leaves out what go did not finish, if it has failed.
@@ -117,11 +118,11 @@ func parseScript(text, tools, home string, hasFailed bool) (*script, error) {
 			err = s.readHash(line)
 		} else if dir, ok := strings.CutPrefix(line, "cd "); ok {
 			s.dir = dir
-		} else if match := hereDocument.FindStringSubmatch(line); match != nil {
+		} else if match := hereDocument().FindStringSubmatch(line); match != nil {
 			var body string
 			body, text = cutHereDocument(text)
 			s.add(match[1], command{Verb: writeVerb, Args: []string{match[1], body}})
-		} else if objdirName.MatchString(line) {
+		} else if objdirName().MatchString(line) {
 			err = s.readCommand(line)
 		}
 		if err != nil {
@@ -179,13 +180,13 @@ func (s *script) readHash(line string) error {
 }
 
 func (s *script) readCommand(line string) error {
-	if match := echo.FindStringSubmatch(line); match != nil {
+	if match := echo().FindStringSubmatch(line); match != nil {
 		if match[1] != "" {
 			match[1] += "\n"
 		}
 		s.add(match[2], command{Verb: writeVerb, Args: []string{match[2], match[1]}})
 		return nil
-	} else if match := copying.FindStringSubmatch(line); match != nil {
+	} else if match := copying().FindStringSubmatch(line); match != nil {
 		s.add(match[2], command{Verb: copyVerb, Args: match[1:]})
 		return nil
 	}
@@ -193,7 +194,7 @@ func (s *script) readCommand(line string) error {
 	for _, tool := range []string{"pack ", "buildid "} { // as older releases spell them
 		rest = strings.Replace(rest, s.tools+"/"+tool, "go tool "+tool, 1)
 	}
-	for match := assignment.FindStringSubmatch(rest); match != nil; match = assignment.FindStringSubmatch(rest) {
+	for match := assignment().FindStringSubmatch(rest); match != nil; match = assignment().FindStringSubmatch(rest) {
 		run.Env, rest = append(run.Env, match[1]+"="+match[2]), rest[len(match[0]):]
 	}
 	words, err := splitWords(rest, s.dir)
@@ -244,7 +245,7 @@ func splitWords(line, dir string) (words []string, err error) {
 
 // action returns the one that owns the first objdir in the text.
 func (s *script) action(k kind, text string) *action {
-	key := actionKey{k, objdirName.FindString(text)}
+	key := actionKey{k, objdirName().FindString(text)}
 	if s.byObjdir[key] == nil {
 		s.byObjdir[key] = &action{kind: k, objdir: key.objdir}
 		s.actions = append(s.actions, s.byObjdir[key])

@@ -10,10 +10,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // An archive is a compiled package.
@@ -34,7 +35,7 @@ type draft struct {
 	action  *action
 }
 
-var workPath = regexp.MustCompile(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
+var workPath = lazy.Regexp(`\$WORK/b\d+(?:/_pkg_\.a|/)?`)
 
 // source returns the package that an action compiles, or nil.
 func (p *planner) source(a *action) *goPackage {
@@ -124,7 +125,7 @@ func (p *planner) vet(a *action) string {
 	}
 	d := p.draftOf(a)
 	for _, file := range slices.Concat(a.vet.GoFiles, a.vet.NonGoFiles, a.vet.IgnoredFiles) {
-		if !workPath.MatchString(file) { // cgo writes the others
+		if !workPath().MatchString(file) { // cgo writes the others
 			d.take(file)
 		}
 	}
@@ -236,7 +237,7 @@ func (d *draft) rewrite(text string) string {
 	if !strings.Contains(text, "$WORK") {
 		return text
 	}
-	return workPath.ReplaceAllStringFunc(text, func(name string) string {
+	return workPath().ReplaceAllStringFunc(text, func(name string) string {
 		objdir, isArchive := strings.CutSuffix(name, "_pkg_.a")
 		if isArchive && (objdir != d.action.objdir || d.action.kind != compiling) {
 			return d.takeArchive(d.planner.script.byObjdir[actionKey{compiling, objdir}])

@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"net/url"
 	"path"
-	"regexp"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // Limits that keep a lease small, since each fetch's has its URLs and all prefixes.
@@ -95,7 +96,7 @@ func (p Prefix) Holds(u *url.URL) bool {
 // Some take a backslash or an escaped slash for a slash, and Java's drop what follows a semicolon.
 func climbsUnclearly(sent, decoded string) bool {
 	isUnclear := strings.ContainsAny(decoded, `;\`) || strings.Count(decoded, "/") != strings.Count(sent, "/")
-	return isUnclear && climb.MatchString(decoded)
+	return isUnclear && climb().MatchString(decoded)
 }
 
 func isBelow(inner, outer string) bool {
@@ -103,13 +104,13 @@ func isBelow(inner, outer string) bool {
 }
 
 var (
-	escape = regexp.MustCompile(`%[0-9a-fA-F]{2}`)
-	climb  = regexp.MustCompile(`[/\\]\.\.([/\\;]|$)`)
+	escape = lazy.Regexp(`%[0-9a-fA-F]{2}`)
+	climb  = lazy.Regexp(`[/\\]\.\.([/\\;]|$)`)
 )
 
 // unescape leaves a percent sign that begins no escape as it is.
 func unescape(text string) string {
-	return escape.ReplaceAllStringFunc(text, func(one string) string {
+	return escape().ReplaceAllStringFunc(text, func(one string) string {
 		decoded, _ := url.PathUnescape(one) // it is well formed
 		return decoded
 	})

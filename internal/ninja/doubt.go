@@ -6,18 +6,18 @@ package ninja
 import (
 	"cmp"
 	"encoding/binary"
-	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 )
 
-var gitReference = regexp.MustCompile(`/\.git/((worktrees/[^/]+/)?HEAD$|refs/(heads|tags)/)`)
+var gitReference = lazy.Regexp(`/\.git/((worktrees/[^/]+/)?HEAD$|refs/(heads|tags)/)`)
 
 // A doubt is the gravest reason for which a record does not hold.
 type doubt struct {
@@ -151,7 +151,7 @@ func (b *build) isSurroundings(id disk.ID) bool {
 		if b.files.Stat(b.files.Child(id, "HEAD")).IsRegular() && b.files.Stat(b.files.Child(id, "objects")).IsDir() {
 			isWorktree := b.files.Stat(b.files.Child(b.checkout, ".git")).IsRegular() // its repository is elsewhere
 			return b.isScratch(id) || !b.files.Within(id, b.checkout) && !isWorktree ||
-				!gitReference.MatchString(b.files.Path(file))
+				!gitReference().MatchString(b.files.Path(file))
 		}
 	}
 	return false

@@ -7,12 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -33,12 +33,12 @@ var (
 	fetched = []string{"_deps/*-src", "_deps/*-subbuild"}
 	// notes matches what generators write for themselves and for editors, and the manifests, whose commands count
 	// instead. Meson keeps the packageFiles among them.
-	notes = regexp.MustCompile(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja)$|` +
+	notes = lazy.Regexp(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja)$|` +
 		`/CMakeFiles/(cmake\.\w+|CMake\w+\.(log|yaml)|TargetDirectories\.txt|VerifyGlobs\.cmake|[^/]*\.dir)$|` +
 		`/CMakeFiles/(FortranCInterface|_CMakeLTOTest-\w+|Check(TypeSize|C|CXX|Fortran|CUDA|HIP)|Find(MPI|OpenMP))/|` +
 		`/(CMakeFiles/([0-9.]+(-[^/]*)?|CMakeScratch|CMakeTmp)|\.cmake/api|_deps/([^/]*-subbuild|.*/\.git)|` +
 		`meson-(private|info|logs))(/|$)`)
-	packageFiles = regexp.MustCompile(`/meson-private/[^/]*\.(pc|cmake)$`)
+	packageFiles = lazy.Regexp(`/meson-private/[^/]*\.(pc|cmake)$`)
 )
 
 // generatorTasks returns the edges with a command that write the manifest.
@@ -76,7 +76,7 @@ func (b *build) glob(patterns []string) (names []string) {
 
 func (b *build) isNote(id disk.ID) bool {
 	name, within := strings.CutPrefix(b.files.Path(id), b.runner.Dir+"/")
-	return b.isCache(id) || within && notes.MatchString("/"+name) && !packageFiles.MatchString("/"+name) ||
+	return b.isCache(id) || within && notes().MatchString("/"+name) && !packageFiles().MatchString("/"+name) ||
 		b.isScratch(id) && strings.Contains("/"+name+"/", "/.git/") ||
 		slices.ContainsFunc(b.graph.Files, func(file string) bool { return within && b.locate(file) == id })
 }

@@ -9,11 +9,11 @@ import (
 	"maps"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -24,10 +24,10 @@ import (
 const stoppedClock = "export SOURCE_DATE_EPOCH=951868799\n"
 
 // toolsOwn matches what CMake, git and ccache look for in a home, or above a project.
-var toolsOwn = regexp.MustCompile(`/(HEAD|\.git|\.cmake|\.config|\.cache|\.ccache)$`)
+var toolsOwn = lazy.Regexp(`/(HEAD|\.git|\.cmake|\.config|\.cache|\.ccache)$`)
 
 // words matches all that can differ between two times in one format.
-var words = regexp.MustCompile(`[[:alnum:] ]+`)
+var words = lazy.Regexp(`[[:alnum:] ]+`)
 
 // without returns all options but one.
 func without(options replay.Options, name string) replay.Options {
@@ -81,7 +81,7 @@ func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay
 // defaultWithATime returns "" unless the user's value may be what the usual one was at another time.
 func (s *settling) defaultWithATime(ctx context.Context, options replay.Options, name string, usual replay.Setting) string {
 	if usual.Type == "BOOL" || usual.Value == "" ||
-		words.ReplaceAllString(usual.Value, "") != words.ReplaceAllString(s.have[name].Value, "") {
+		words().ReplaceAllString(usual.Value, "") != words().ReplaceAllString(s.have[name].Value, "") {
 		return ""
 	}
 	timeless, made := s.timelessDefault(ctx, options, name)
@@ -128,13 +128,13 @@ func (s *settling) mayHaveGone(made *configuration, value string, scripts func()
 	isOldAnswer := !slices.Contains(prefixes, value) && !disk.StatOf(value).Exists()
 	add := func(id, dir disk.ID) {
 		name := files.Path(id)
-		if files.Stat(dir).Modified <= since || s.isScratch(dir) || askedUnbidden.MatchString(name) {
+		if files.Stat(dir).Modified <= since || s.isScratch(dir) || askedUnbidden().MatchString(name) {
 			return
 		}
-		isSearched := toolsOwn.MatchString(name) || slices.ContainsFunc(prefixes, func(prefix string) bool {
+		isSearched := toolsOwn().MatchString(name) || slices.ContainsFunc(prefixes, func(prefix string) bool {
 			return step.Within(prefix, name) && id != dir || prefix == files.Path(dir)
 		})
-		if !isSearched || isOldAnswer && step.Within(value, name) || !toolsOwn.MatchString(name) && scripts().Name(name) {
+		if !isSearched || isOldAnswer && step.Within(value, name) || !toolsOwn().MatchString(name) && scripts().Name(name) {
 			gone = append(gone, name)
 		}
 	}

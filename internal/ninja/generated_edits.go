@@ -57,7 +57,7 @@ func (p *Project) mayHoldAnEdit(name string, ended int64) bool {
 	switch {
 	case !within || strings.Contains(name, "/.git/") || path.Ext(name) == ".ninja":
 		return true
-	case notes.MatchString("/" + inside):
+	case notes().MatchString("/" + inside):
 		return disk.StatOf(name).Modified > ended
 	}
 	isBookkeeping := func(part string) bool { return slices.Contains(bookkeeping, part) }

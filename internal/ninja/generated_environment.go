@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -20,7 +21,7 @@ import (
 const otherEnvironment = "it may have been configured with other variables, which you would have to set first"
 
 // secretVariable matches what is not recorded even under seal.
-var secretVariable = regexp.MustCompile(`(?i)^[^=]*(TOKEN|SECRET|PASS|KEY|CRED|AUTH|COOKIE|PRIVATE)|://[^/]*@`)
+var secretVariable = lazy.Regexp(`(?i)^[^=]*(TOKEN|SECRET|PASS|KEY|CRED|AUTH|COOKIE|PRIVATE)|://[^/]*@`)
 
 // signEnvironment takes a hash that cannot be run backwards, since a variable may be a secret.
 func signEnvironment() disk.Signature {
@@ -38,7 +39,7 @@ func nameOf(variable string) string {
 func recordable(env []string) []string {
 	return slices.Sorted(slices.Values(slices.DeleteFunc(slices.Clone(env), func(variable string) bool {
 		return !strings.Contains(variable, "=") || nameOf(variable) == "TMPDIR" ||
-			slices.Contains(shellVariables, nameOf(variable)) || secretVariable.MatchString(variable)
+			slices.Contains(shellVariables, nameOf(variable)) || secretVariable().MatchString(variable)
 	})))
 }
 
@@ -115,8 +116,8 @@ func (c *comparison) recordEnvironment(ctx context.Context) {
 		}
 		return
 	}
-	if slices.ContainsFunc(job.Env, secretVariable.MatchString) {
-		job.Env = slices.DeleteFunc(slices.Clone(job.Env), secretVariable.MatchString)
+	if slices.ContainsFunc(job.Env, secretVariable().MatchString) {
+		job.Env = slices.DeleteFunc(slices.Clone(job.Env), secretVariable().MatchString)
 		if made := c.configure(ctx, job); !made.isWhole() || !c.makeTheSame(c.try, made) {
 			return
 		}
@@ -126,12 +127,12 @@ func (c *comparison) recordEnvironment(ctx context.Context) {
 
 // askingCommand matches the ways in which a CMake project may learn of variables: by name, through a program or a
 // module, in a search, or with the time.
-var askingCommand = regexp.MustCompile(
+var askingCommand = lazy.Regexp(
 	`(?i)ENV\b|exec(ute_process|_program)|include\s*\(\s*"?\w+[\s")]|find_|\bPROGRAM\b|TIMESTAMP`)
 
 // ignoresVariables reports whether the generator is CMake, on a project that has no way to ask for one.
 func (c *comparison) ignoresVariables() bool {
-	return c.exists(cmakeCache) && !c.projectHas(c.try.record, askingCommand)
+	return c.exists(cmakeCache) && !c.projectHas(c.try.record, askingCommand())
 }
 
 // projectHas searches the project's files that the generator has read.

@@ -7,12 +7,12 @@ import (
 	"maps"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -20,13 +20,13 @@ import (
 
 var (
 	// editorsFile matches what comes and goes with an ordinary edit.
-	editorsFile = regexp.MustCompile(`~$|^\..*\.sw[a-p]$|^#.*#$|^\.#`)
+	editorsFile = lazy.Regexp(`~$|^\..*\.sw[a-p]$|^#.*#$|^\.#`)
 	// compiledFile matches what a generator asks about to learn that it is there.
-	compiledFile = regexp.MustCompile(`\.([ch](c|h|pp|xx)?|[sS])$`)
+	compiledFile = lazy.Regexp(`\.([ch](c|h|pp|xx)?|[sS])$`)
 	// asksForStatus matches the ways in which a Meson project may learn the size or the time of a file.
-	asksForStatus = regexp.MustCompile(`\.size\s*\(|run_command|postconf|(?s:configure_file.*command\s*:)`)
+	asksForStatus = lazy.Regexp(`\.size\s*\(|run_command|postconf|(?s:configure_file.*command\s*:)`)
 	// askedUnbidden matches what CMake, Meson and git look for in every project.
-	askedUnbidden = regexp.MustCompile(
+	askedUnbidden = lazy.Regexp(
 		`/(CMakeCache\.txt|PreLoad\.cmake|Platform|meson[._]options(\.txt)?|subprojects|\.git(/.*|[a-z]+))$`)
 )
 
@@ -60,7 +60,7 @@ func (b *build) recordGeneratorLooks(r *state.Record, made *configuration) {
 	// Meson asks for the status of every source, only to learn that it is there.
 	isMesonsOwn := sync.OnceValue(func() bool {
 		for name := range o.Files {
-			if path.Base(name) == "meson.build" && asksForStatus.MatchString(readText(name)) {
+			if path.Base(name) == "meson.build" && asksForStatus().MatchString(readText(name)) {
 				return false
 			}
 		}
@@ -81,7 +81,7 @@ func (b *build) recordGeneratorLooks(r *state.Record, made *configuration) {
 			}
 		case seen.Opened || seen.First.IsLink():
 			sights = []disk.Sight{disk.Content, disk.Bytes}
-		case !compiledFile.MatchString(b.files.Name(id)) || seen.Timed && !isMesonsOwn():
+		case !compiledFile().MatchString(b.files.Name(id)) || seen.Timed && !isMesonsOwn():
 			sights = append(sights, disk.Examined)
 		}
 		for _, sight := range sights {
@@ -173,7 +173,7 @@ func (b *build) changesTo(r *state.Record) (changes []change) {
 }
 
 func (b *build) isUsersFile(id disk.ID) bool {
-	return !b.isSurroundings(id) && !editorsFile.MatchString(b.files.Name(id))
+	return !b.isSurroundings(id) && !editorsFile().MatchString(b.files.Name(id))
 }
 
 // changesSinceCheck returns what may have given the generator other settings than a replay gets, since the last check
@@ -235,7 +235,7 @@ func (b *build) changesAfter(r *state.Record, since int64) (changes []change) {
 	dirs := map[disk.ID]bool{}
 	for _, id := range r.Missed {
 		if dir := b.files.Parent(id); b.files.Stat(dir).Modified > since && !dirs[dir] &&
-			!askedUnbidden.MatchString(b.files.Path(id)) && !b.isOutside(dir) {
+			!askedUnbidden().MatchString(b.files.Path(id)) && !b.isOutside(dir) {
 			if dirs[dir] = true; !b.isChangedByABuild(dir) {
 				// Meson takes no compiler or flag from a file that may be missing, and records all other options itself.
 				changes = append(changes, change{file: dir, slight: b.exists("meson-private")})

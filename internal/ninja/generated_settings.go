@@ -9,11 +9,11 @@ import (
 	"maps"
 	"math"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
@@ -21,7 +21,7 @@ import (
 )
 
 // statusCommand matches the ways in which CMake itself asks for the size or the time of a file.
-var statusCommand = regexp.MustCompile(`(?i)file\s*\(\s*(SIZE|TIMESTAMP)|IS_NEWER_THAN`)
+var statusCommand = lazy.Regexp(`(?i)file\s*\(\s*(SIZE|TIMESTAMP)|IS_NEWER_THAN`)
 
 // A settling is the comparison of the user's settings with those of replays in one environment.
 type settling struct {
@@ -61,7 +61,7 @@ func (c *comparison) holdsAfterMinorChanges(ctx context.Context) bool {
 	names := c.minorChanges()
 	isUntried := func(name string) bool { return !slices.Contains(c.known.Harmless, name) }
 	if names == nil || slices.ContainsFunc(names, isUntried) || !c.stillHolds() ||
-		c.projectHas(c.old, statusCommand) {
+		c.projectHas(c.old, statusCommand()) {
 		return false
 	}
 	c.explain(c.task, "is tried with its settings, to learn whether it matters that "+c.describeChanges(c.changes))
@@ -79,7 +79,7 @@ func (c *comparison) holdsAfterMinorChanges(ctx context.Context) bool {
 	}
 	made := c.tryRegeneration(ctx, c.environments()[0])
 	isGit := func(program string) bool { return path.Base(program) == "git" }
-	isSource := func(name string) bool { return !editorsFile.MatchString(path.Base(name)) }
+	isSource := func(name string) bool { return !editorsFile().MatchString(path.Base(name)) }
 	if !made.isWhole() || c.differing(made, nil, c.filesOf(made)) != nil ||
 		!c.generator.Opaque && !slices.ContainsFunc(made.seen.Programs, isGit) && slices.ContainsFunc(names, isSource) {
 		return false

@@ -5,7 +5,6 @@ package ninja
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,15 +13,16 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
 // token matches a word, with the rest of a time of day, or any other character.
-var token = regexp.MustCompile(`(?s)[[:alnum:]]+(:\d\d)*|.`)
+var token = lazy.Regexp(`(?s)[[:alnum:]]+(:\d\d)*|.`)
 
 // wordPart matches the letters or the number within a token.
-var wordPart = regexp.MustCompile(`[[:alpha:]]+|[\d:]+`)
+var wordPart = lazy.Regexp(`[[:alpha:]]+|[\d:]+`)
 
 // beforeTries is so also by the kernel's coarse clock.
 var beforeTries = time.Now().Add(-time.Second)
@@ -104,8 +104,8 @@ func (c *comparison) isChance(made *configuration, name, text string, changed bo
 	case !differsByChance(text, first, second):
 		return false
 	}
-	have := token.FindAllString(text, -1)
-	for i, word := range token.FindAllString(first, -1) {
+	have := token().FindAllString(text, -1)
+	for i, word := range token().FindAllString(first, -1) {
 		if changed && word != have[i] {
 			if _, _, isTime := cutTime(word); !isTime {
 				return false
@@ -152,7 +152,7 @@ func differsByChance(text, first, second string) bool {
 	if first == second {
 		return false
 	}
-	have, one, two := token.FindAllString(text, -1), token.FindAllString(first, -1), token.FindAllString(second, -1)
+	have, one, two := token().FindAllString(text, -1), token().FindAllString(first, -1), token().FindAllString(second, -1)
 	if len(have) != len(one) || len(one) != len(two) {
 		return false
 	}
@@ -174,8 +174,8 @@ func keepsSteadyParts(word, first, second string) bool {
 		}
 	}
 	const longestRandom = 10 // up to here, two random words may well differ in one number only
-	have, one, two := wordPart.FindAllString(word, -1), wordPart.FindAllString(first, -1),
-		wordPart.FindAllString(second, -1)
+	have, one, two := wordPart().FindAllString(word, -1), wordPart().FindAllString(first, -1),
+		wordPart().FindAllString(second, -1)
 	if len(first) <= longestRandom || len(one) != len(two) {
 		return true
 	}

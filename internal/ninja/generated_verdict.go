@@ -14,12 +14,12 @@ import (
 	"maps"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
@@ -36,7 +36,7 @@ const maxRedone = 2
 // runEnders are written as a run of CMake or Meson ends, after the manifest.
 var runEnders = []string{"CMakeFiles/cmake.check_cache", "meson-logs/meson-log.txt"}
 
-var testRunner = regexp.MustCompile(`\b(ctest|meson test)( |$)`)
+var testRunner = lazy.Regexp(`\b(ctest|meson test)( |$)`)
 
 // A comparison is that of the generator's try with the user's disk.
 type comparison struct {
@@ -398,13 +398,13 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 }
 
 // listFiles matches CMake's own inputs in its settings for Qt. As in the manifest, its first run lists more of them.
-var listFiles = regexp.MustCompile(`"CMAKE_LIST_FILES"\s*:\s*\[[^\]]*\]`)
+var listFiles = lazy.Regexp(`"CMAKE_LIST_FILES"\s*:\s*\[[^\]]*\]`)
 
 // describeFile returns a file's kind, and its bytes or its target.
 func describeFile(name string) string {
 	switch stat := disk.StatOf(name); {
 	case stat.IsRegular() && strings.HasSuffix(name, "/AutogenInfo.json"):
-		return "file " + listFiles.ReplaceAllString(readText(name), "")
+		return "file " + listFiles().ReplaceAllString(readText(name), "")
 	case stat.IsRegular():
 		return "file " + readText(name)
 	case stat.Exists():
@@ -606,7 +606,7 @@ func (b *build) refuseConfigured(action *task) (refused bool) {
 	for _, name := range names {
 		id, file := b.files.Below(disk.Root, name), stale[name]
 		used := b.files.Within(id, b.dir) && !file.Fixture || b.isLookedAt(id) ||
-			action != nil && (file.Cause != "" || file.Fixture && !testRunner.MatchString(action.command()))
+			action != nil && (file.Cause != "" || file.Fixture && !testRunner().MatchString(action.command()))
 		if used && b.hasGenerator() && b.files.Sign(id, disk.Bytes) == file.Signature &&
 			(file.Cause != "" || !b.isAsAnEdgeLeft(id)) {
 			t := b.manifestTask()

@@ -9,11 +9,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/git"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -131,7 +131,7 @@ func isBeyondBytes(look state.Look) bool {
 func (b *build) roamsHere(t *task) bool { return b.declarationOf(t) != nil }
 
 // installed matches the paths of the system's programs and of what they load. Its settings may hold credentials.
-var installed = regexp.MustCompile(`^(/usr(/local)?/(s?bin|lib[^/]*|share)|/s?bin|/lib(x?32|64)?)(/|$)`)
+var installed = lazy.Regexp(`^(/usr(/local)?/(s?bin|lib[^/]*|share)|/s?bin|/lib(x?32|64)?)(/|$)`)
 
 // public returns those looks of a run on this machine whose files may be sent although no step has asked for them:
 // the project's that git shares, and the system's that every user may read.
@@ -154,7 +154,7 @@ func (b *build) public(looks []state.Look) []state.Look {
 				return true
 			}
 		}
-		return !installed.MatchString(name)
+		return !installed().MatchString(name)
 	})
 }
 

@@ -8,7 +8,7 @@ func TestOnlyTheSystemsDirectoriesCountAsInstalled(t *testing.T) {
 		"/usr/bin/python3": true, "/usr/libexec/gcc": true, "/usr/share/perl": true, "/usr/local/lib64/a.so": true,
 		"/share/team/token": false, "/library/keys": false, "/etc/pip.conf": false, "/usr/local/etc/npmrc": false, "/home/me/bin/run": false,
 	} {
-		if installed.MatchString(name) != want {
+		if installed().MatchString(name) != want {
 			t.Errorf("%s: want %v", name, want)
 		}
 	}

@@ -8,20 +8,20 @@ import (
 	"maps"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-var shipper = regexp.MustCompile(`\b(cmake_install\.cmake|cpack|meson install)( |$)`)
+var shipper = lazy.Regexp(`\b(cmake_install\.cmake|cpack|meson install)( |$)`)
 
 // checkShipped lists such an action if it takes a file that an unseen run of the generator may have left.
 func (b *build) checkShipped(ctx context.Context, t *task) error {
-	if !shipper.MatchString(t.command()) {
+	if !shipper().MatchString(t.command()) {
 		return nil
 	}
 	unknown := b.leftByGenerator()

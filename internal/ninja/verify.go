@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
@@ -293,7 +294,7 @@ func (v *verifier) verifyEffects(o *offer, result *result) error {
 }
 
 // identifying matches the text by which it matters to a compiler which of two equal system headers it has met.
-var identifying = regexp.MustCompile(`\bonce\b"|pragma\s+once|#\s*import|#\s*include\s*"|__FILE`)
+var identifying = lazy.Regexp(`\bonce\b"|pragma\s+once|#\s*import|#\s*include\s*"|__FILE`)
 
 // verifyFiles looks for a use of what content does not keep: a file's mode, or its time and inode, by which compilers tell equal headers apart.
 func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
@@ -325,7 +326,7 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 		if !known {
 			text, err := os.ReadFile(v.files.Path(twin))
 			isSystem := !slices.ContainsFunc(pair[:], func(id disk.ID) bool { return !step.Within(v.files.Path(id), "/usr") || v.inProject(id) })
-			matters = err != nil || !bytes.Contains(text, []byte{0}) && (!isSystem || identifying.Match(text))
+			matters = err != nil || !bytes.Contains(text, []byte{0}) && (!isSystem || identifying().Match(text))
 			v.twins[pair] = matters
 		}
 		if matters {

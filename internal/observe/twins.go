@@ -9,10 +9,10 @@ package observe
 import (
 	"bytes"
 	"io"
-	"regexp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
@@ -62,8 +62,8 @@ func MayConfuse(inputs, system []File, known *memo.Table[Directives]) (bool, err
 const mostSearched = 64 << 20
 
 var (
-	splice          = regexp.MustCompile(`(\\|\?\?/)[ \t\f\v\x00]*(\r\n?|\n)`)
-	importDirective = regexp.MustCompile(`(#|%:|\?\?=)([ \t\f\v\x00]|/\*([^*]|\*+[^*/])*\*+/)*import\b`)
+	splice          = lazy.Regexp(`(\\|\?\?/)[ \t\f\v\x00]*(\r\n?|\n)`)
+	importDirective = lazy.Regexp(`(#|%:|\?\?=)([ \t\f\v\x00]|/\*([^*]|\*+[^*/])*\*+/)*import\b`)
 )
 
 func (f File) directives() (Directives, error) {
@@ -74,7 +74,7 @@ func (f File) directives() (Directives, error) {
 	if err := f.Read(&whole); err != nil || bytes.HasPrefix(whole.Bytes(), []byte("\x7fELF")) { // as the compiler itself
 		return Directives{}, err
 	}
-	text := splice.ReplaceAll(whole.Bytes(), nil)
+	text := splice().ReplaceAll(whole.Bytes(), nil)
 	has := func(word string) bool { return bytes.Contains(text, []byte(word)) }
-	return Directives{once: has("ragma") && has("once"), imports: has("import") && importDirective.Match(text)}, nil
+	return Directives{once: has("ragma") && has("once"), imports: has("import") && importDirective().Match(text)}, nil
 }

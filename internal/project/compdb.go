@@ -8,11 +8,11 @@ import (
 	"io"
 	"os"
 	"path"
-	"regexp"
 
 	"github.com/kballard/go-shellquote"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -26,7 +26,7 @@ type compilation struct {
 }
 
 // pathInWord matches an argument that is a path of the steps, or a flag with one.
-var pathInWord = regexp.MustCompile(`^(-[\w-]+?|-[^=]+=|@)?((?:` + step.DefaultDir + `|\.\./` + answers.Project +
+var pathInWord = lazy.Regexp(`^(-[\w-]+?|-[^=]+=|@)?((?:` + step.DefaultDir + `|\.\./` + answers.Project +
 	`)(?:/.*)?)$`)
 
 // CompileCommands returns the text of a compile_commands.json, with every compile of the manifest.
@@ -57,7 +57,7 @@ func (c *Copy) CompileCommands() (text []byte, compiles int, _ error) {
 			return nil, 0, err
 		}
 		for i, word := range words {
-			if parts := pathInWord.FindStringSubmatch(word); parts != nil {
+			if parts := pathInWord().FindStringSubmatch(word); parts != nil {
 				words[i] = parts[1] + locate(parts[2])
 			}
 		}

@@ -3,21 +3,21 @@ package project
 // This file makes what steps have printed fit for the user's terminal and editor.
 
 import (
-	"regexp"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // inSources matches the project's path, also as Meson spells it from the build directory. It captures what comes
 // before that, such as a flag, and the rest of a longer name.
-var inSources = regexp.MustCompile(`(?m)((?:^|[^\w./-])(?:-\w+)?)(?:` +
+var inSources = lazy.Regexp(`(?m)((?:^|[^\w./-])(?:-\w+)?)(?:` +
 	Sources + `|(?:/build/build/)?\.\./` + answers.Project + `)([\w.-]*)`)
 
 // Localise spells each path in the project as it is on this machine.
 func (p *Project) Localise(text string) string {
-	return inSources.ReplaceAllStringFunc(text, func(match string) string {
-		if parts := inSources.FindStringSubmatch(match); parts[2] == "" {
+	return inSources().ReplaceAllStringFunc(text, func(match string) string {
+		if parts := inSources().FindStringSubmatch(match); parts[2] == "" {
 			return parts[1] + p.Dir
 		}
 		return match
@@ -28,9 +28,9 @@ func (p *Project) Localise(text string) string {
 const TestPrefix = "test "
 
 var (
-	warns = regexp.MustCompile(`(?i)\bwarning\b|: note: `)
+	warns = lazy.Regexp(`(?i)\bwarning\b|: note: `)
 	// configureWarning matches a paragraph of CMake's, or a line of Meson's.
-	configureWarning = regexp.MustCompile(`(?m)^CMake (\w+ )?Warning.*\n(( .*|Call Stack.*)?\n)*|^.*\bWARNING: .*\n`)
+	configureWarning = lazy.Regexp(`(?m)^CMake (\w+ )?Warning.*\n(( .*|Call Stack.*)?\n)*|^.*\bWARNING: .*\n`)
 )
 
 // MayWarn reports whether a step is neither a test nor one of Quarry's own.
@@ -52,8 +52,8 @@ func (p *Project) IsEdge(stepName string) bool {
 // Warnings returns what a user should see of the output of a step that has succeeded.
 func (p *Project) Warnings(stepName, printed string) string {
 	if stepName == p.generator {
-		printed = strings.Join(configureWarning.FindAllString(printed, -1), "")
-	} else if !warns.MatchString(printed) {
+		printed = strings.Join(configureWarning().FindAllString(printed, -1), "")
+	} else if !warns().MatchString(printed) {
 		return ""
 	}
 	return strings.TrimRight(printed, "\n")

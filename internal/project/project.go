@@ -8,12 +8,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/gobuild"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -41,7 +41,7 @@ type Project struct {
 	offers    string // the reference to its recipe
 }
 
-var translates = regexp.MustCompile(`quarry ninja .*--recipe\b`)
+var translates = lazy.Regexp(`quarry ninja .*--recipe\b`)
 
 // Open returns nil for any other recipe, and for a file that cannot be used, which sealing will report.
 func Open(file string) *Project {
@@ -74,7 +74,7 @@ func (p *Project) findGenerator() bool {
 		inputs, _ := fields["inputs"].(Fields)
 		recipes, _ := fields["recipes"].(Fields)
 		run, _ := json.Marshal(fields["run"]) // it came from JSON
-		if inputs["quarry"] != recipe.ProgramReference || len(recipes) != 1 || !translates.Match(run) {
+		if inputs["quarry"] != recipe.ProgramReference || len(recipes) != 1 || !translates().Match(run) {
 			continue
 		} else if p.generator != "" {
 			return false

@@ -7,21 +7,21 @@ import (
 	"debug/elf"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-var sharedLibrary = regexp.MustCompile(`\.so(\.\d+)*$`)
+var sharedLibrary = lazy.Regexp(`\.so(\.\d+)*$`)
 
 // IsProgram reports whether the target is a file that can be started.
 func (c *Copy) IsProgram() bool {
 	info, err := os.Stat(c.Locate(c.File))
-	return err == nil && info.Mode().IsRegular() && info.Mode()&0o100 != 0 && !sharedLibrary.MatchString(c.File)
+	return err == nil && info.Mode().IsRegular() && info.Mode()&0o100 != 0 && !sharedLibrary().MatchString(c.File)
 }
 
 // LibraryPath returns the directories of this machine that stand for those in which the program, and the project's

@@ -2,21 +2,16 @@ package safe
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
-	"sync"
 	"unicode/utf8"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // The sequences that set colours, move the cursor, make links and choose character sets, and the same cut short.
-// They are compiled on first use, since every sandbox starts this program.
 var (
-	sequence = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(\x07|\x1b\\)|[()][0-~])`)
-	})
-	unfinishedSequence = sync.OnceValue(func() *regexp.Regexp {
-		return regexp.MustCompile(`\x1b(\[[0-?]*[ -/]*|\][^\x07\x1b\n]*\x1b?|[()])?$`)
-	})
+	sequence           = lazy.Regexp(`\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(\x07|\x1b\\)|[()][0-~])`)
+	unfinishedSequence = lazy.Regexp(`\x1b(\[[0-?]*[ -/]*|\][^\x07\x1b\n]*\x1b?|[()])?$`)
 )
 
 // maxSequenceBytes bounds what a Stream holds back.

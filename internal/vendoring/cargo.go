@@ -3,11 +3,12 @@ package vendoring
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 type cargoLock struct {
@@ -17,7 +18,7 @@ type cargoLock struct {
 
 var (
 	cratesIO = []string{"registry+https://github.com/rust-lang/crates.io-index", "sparse+https://index.crates.io/"}
-	crateDir = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.+-]*$`)
+	crateDir = lazy.Regexp(`^[\pL\pN_][\pL\pN_.+-]*$`)
 )
 
 // unpackCrate takes the crate's directory and its checksum. With no files listed, Cargo checks only the latter.
@@ -45,7 +46,7 @@ func addCargo(options Options, r *recipe) error {
 		switch {
 		case kind != "registry" && kind != "sparse" || checksum == "":
 			return fmt.Errorf("%s is a git dependency or has no checksum: publish it, or use a path dependency", name)
-		case !crateDir.MatchString(dir):
+		case !crateDir().MatchString(dir):
 			return fmt.Errorf("%q is not a crate's name and version", name)
 		case inputs[dir] != "":
 			return fmt.Errorf("%s comes from two registries, and one directory can hold only one", name)

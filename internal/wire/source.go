@@ -2,8 +2,9 @@ package wire
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 const (
@@ -14,11 +15,11 @@ const (
 	commitLabel        = "commit="
 )
 
-var commitDigits = regexp.MustCompile(fmt.Sprintf(`^[0-9a-f]{%d,64}$`, MinCommitDigits))
+var commitDigits = lazy.Regexp(fmt.Sprintf(`^[0-9a-f]{%d,64}$`, MinCommitDigits))
 
 // CheckCommit says why a text is neither empty, nor a commit, nor enough of the start of one. Or it returns nil.
 func CheckCommit(text string) error {
-	if text != "" && !commitDigits.MatchString(text) {
+	if text != "" && !commitDigits().MatchString(text) {
 		return fmt.Errorf("%.80q is not a commit: give its first %d hexadecimal digits or more", text, MinCommitDigits)
 	}
 	return nil

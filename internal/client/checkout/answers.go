@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/git"
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
@@ -33,14 +33,14 @@ type answeringFiles struct {
 	hidesGit bool // a recipe is to be built as from an archive
 }
 
-var programInput = regexp.MustCompile(`"quarry"\s*:\s*"` + recipe.ProgramReference + `"`)
+var programInput = lazy.Regexp(`"quarry"\s*:\s*"` + recipe.ProgramReference + `"`)
 
 // Read gives a recipe of an earlier "quarry init" one more input, so that it fails if it looks for .git.
 func (f *answeringFiles) Read(ctx context.Context, name string) ([]byte, error) {
 	data, err := f.Files.Read(ctx, name)
 	f.hidesGit = f.hidesGit || bytes.Contains(data, []byte(recipe.NoGitReference))
 	if f.unasking = err == nil && isOfEarlierInit(data); f.unasking {
-		data = programInput.ReplaceAll(data, []byte(`$0, ".": "`+recipe.GitReference+`./"`))
+		data = programInput().ReplaceAll(data, []byte(`$0, ".": "`+recipe.GitReference+`./"`))
 	}
 	return data, err
 }
@@ -50,7 +50,7 @@ func isOfEarlierInit(data []byte) bool {
 	const mostBytes = 1 << 20
 	if len(data) > mostBytes || !bytes.Contains(data, []byte(" --recipe ")) ||
 		bytes.Contains(data, []byte(recipe.GitReference)) ||
-		len(programInput.FindAllIndex(data, 2)) != 1 {
+		len(programInput().FindAllIndex(data, 2)) != 1 {
 		return false
 	}
 	var parsed struct {

@@ -106,7 +106,7 @@ func TestNamedFilesAndVersionsAreStray(t *testing.T) {
 		"go build ./...": false, "vim main.go": false, "/usr/bin/go run ../x.go a": true, "go install x.test/x@latest": true,
 		"go build -ldflags -X main.by=ci@runner -o /job@2/m": false,
 	} {
-		if strayArgument.MatchString(strings.ReplaceAll(command, " ", "\x00")) != stray {
+		if strayArgument().MatchString(strings.ReplaceAll(command, " ", "\x00")) != stray {
 			t.Errorf("%q is misjudged", command)
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -228,7 +228,7 @@ func (q *question) updateIndex() (Reply, error) {
 }
 
 // fromTop matches a path that git reads from the top of the checkout.
-var fromTop = regexp.MustCompile(`^:([!^]?/|\([^)]*top)`)
+var fromTop = lazy.Regexp(`^:([!^]?/|\([^)]*top)`)
 
 func (q *question) lsFiles() (Reply, error) {
 	a, err := q.arguments("-z -c --cached --error-unmatch -m --modified -d --deleted -o --others --exclude-standard")
@@ -248,7 +248,7 @@ func (q *question) lsFiles() (Reply, error) {
 			"print them")
 	case (asksOthers || asksChanged) && !a.has("-c", "--cached"):
 		return Reply{}, nil
-	case !q.hasTop() && slices.ContainsFunc(q.words, fromTop.MatchString):
+	case !q.hasTop() && slices.ContainsFunc(q.words, fromTop().MatchString):
 		return Reply{}, errors.New("they get only the project's files")
 	}
 	return q.in(0, func(r *repository) (Reply, error) { return r.listTracked(a) })

@@ -5,19 +5,19 @@ package standin
 import (
 	"cmp"
 	"errors"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 var (
 	// fromHead matches the revisions that need no reference but HEAD.
-	fromHead = regexp.MustCompile(`^(HEAD|@)([~^]\d*|\^\{commit\})*$`)
+	fromHead = lazy.Regexp(`^(HEAD|@)([~^]\d*|\^\{commit\})*$`)
 	// otherPlaceholders print references, notes, signatures or the log of references.
-	otherPlaceholders = regexp.MustCompile(`%[-+ ]?([dDNGgS]|\((describe|decorate))`)
+	otherPlaceholders = lazy.Regexp(`%[-+ ]?([dDNGgS]|\((describe|decorate))`)
 
 	errOtherTags = errors.New("they get only the tags of the newest commits on this branch")
 )
@@ -28,7 +28,7 @@ func partsFor(revisions []string) (parts, error) {
 	for _, revision := range revisions {
 		if strings.HasPrefix(revision, ":") || strings.Contains(revision, "@{") { // these search what the repository lacks
 			return 0, unknownOption(revision)
-		} else if !fromHead.MatchString(revision) {
+		} else if !fromHead().MatchString(revision) {
 			has |= withBranch | withTags
 		}
 	}
@@ -166,7 +166,7 @@ func (q *question) asksIfCommitted(a arguments) bool {
 }
 
 func (q *question) isTag(revision string) bool {
-	if fromHead.MatchString(revision) {
+	if fromHead().MatchString(revision) {
 		return false
 	}
 	reply, _ := q.in(withCommits|withBranch|withTags, func(r *repository) (Reply, error) {
@@ -210,7 +210,7 @@ func (q *question) countByOutline(a arguments) (Reply, error) {
 
 func (q *question) walk(a arguments, has parts) (Reply, error) {
 	for _, format := range a.values("--format", "--pretty") {
-		if found := otherPlaceholders.FindString(strings.ReplaceAll(format, "%%", "")); found != "" {
+		if found := otherPlaceholders().FindString(strings.ReplaceAll(format, "%%", "")); found != "" {
 			return Reply{}, unknownOption(found)
 		}
 	}

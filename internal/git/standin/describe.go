@@ -3,15 +3,15 @@ package standin
 // This file answers git describe.
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // noTag matches the failures of git describe that only say that no tag fits.
-var noTag = regexp.MustCompile(`^fatal: (No names found|No (annotated )?tags can|no tag exactly|cannot describe)`)
+var noTag = lazy.Regexp(`^fatal: (No names found|No (annotated )?tags can|no tag exactly|cannot describe)`)
 
 func (q *question) describe() (Reply, error) {
 	a, err := q.arguments("--tags --always --long --abbrev --dirty --broken --match= --exclude= --exact-match " +
@@ -49,7 +49,7 @@ func (q *question) describeCommit(a arguments) (Reply, error) {
 	}
 	reply, err := q.consult(has|withTags, slices.DeleteFunc(q.uniqueWords(q.words), isDirtOption))
 	// Of a tag that has been renamed, git only warns.
-	isFinal := noTag.MatchString(reply.Messages) || reply.Code == 0 && strings.HasPrefix(reply.Messages, "warning: tag ")
+	isFinal := noTag().MatchString(reply.Messages) || reply.Code == 0 && strings.HasPrefix(reply.Messages, "warning: tag ")
 	if !lacksCommits && isFinal || q.get(answers.Commit) == "" {
 		return reply, err
 	}
@@ -72,7 +72,7 @@ func (q *question) describeByOutline(a arguments) (Reply, error) {
 		reply, err := r.run(words...)
 		standIn := strings.TrimSpace(head.Output)
 		reply.Output = strings.ReplaceAll(reply.Output, standIn, short)
-		if reply.Messages = strings.ReplaceAll(reply.Messages, standIn, commit); noTag.MatchString(reply.Messages) {
+		if reply.Messages = strings.ReplaceAll(reply.Messages, standIn, commit); noTag().MatchString(reply.Messages) {
 			return reply, err
 		}
 		return trust(reply, err)

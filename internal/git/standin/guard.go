@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -132,7 +132,7 @@ func refusal() error {
 
 // referenceFile matches that of a tag or a branch. A name with a dot among the branches is more likely one
 // that some tool seeks in every directory.
-var referenceFile = regexp.MustCompile(`^refs/((tags|remotes)/.+|heads/[^.]+)$`)
+var referenceFile = lazy.Regexp(`^refs/((tags|remotes)/.+|heads/[^.]+)$`)
 
 // unimportant are the parts of a .git that say nothing about the project's version. Search tools look in info, and git
 // itself for the files of a linked worktree.
@@ -151,7 +151,7 @@ func missedFile(looks []string) error {
 		own, err := os.ReadFile(top + "/.git/" + answers.Marker)
 		if err != nil { // it is the build's own repository
 			continue
-		} else if referenceFile.MatchString(inside) {
+		} else if referenceFile().MatchString(inside) {
 			return fmt.Errorf("a command has looked for .git/%s, and steps get only the file of the current branch.\n%s",
 				inside, remedy)
 		}

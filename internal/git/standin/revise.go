@@ -6,12 +6,12 @@ package standin
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // revision returns how to work out an answer after some edits, or nil for one that no edit changes.
@@ -56,11 +56,11 @@ func yesIf(isTrue bool) string {
 }
 
 // plainName matches the names that git never quotes.
-var plainName = regexp.MustCompile(`^[!#-\[\]-~]+$`)
+var plainName = lazy.Regexp(`^[!#-\[\]-~]+$`)
 
 func checkSpelling(edits []edit) error {
 	for _, e := range edits {
-		if !plainName.MatchString(e.name) {
+		if !plainName().MatchString(e.name) {
 			return errChanged(e.name, "how git would spell it")
 		}
 	}

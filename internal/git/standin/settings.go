@@ -5,11 +5,11 @@ package standin
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // hasSetting reports whether the user has a setting, and the question does not replace it.
@@ -43,7 +43,7 @@ func (q *question) settingsOfStatus(a arguments, isEmpty bool) (names []string) 
 }
 
 // styledDate matches the placeholders that log.date governs.
-var styledDate = regexp.MustCompile(`%[-+ ]?[ac]d`)
+var styledDate = lazy.Regexp(`%[-+ ]?[ac]d`)
 
 // heedLogSettings refuses a log that the user's settings would change, or else puts the user's dates in its format.
 func (q *question) heedLogSettings(a arguments) error {
@@ -63,7 +63,7 @@ func (q *question) heedLogSettings(a arguments) error {
 	heed((!isOwn || strings.Contains(placeholders, "%C")) && !a.has("--no-color", "--color"), "color.ui", "color.diff")
 	heed(!a.has("--encoding"), "i18n.logoutputencoding", "i18n.commitencoding")
 	heed(!a.has("--no-show-signature") && strings.Contains(q.get(answers.Commits), "\ngpgsig"), "log.showsignature")
-	showsDates := styledDate.MatchString(placeholders) ||
+	showsDates := styledDate().MatchString(placeholders) ||
 		!isOwn && !slices.Contains([]string{"oneline", "short", "full", "raw"}, format) && !a.has("--oneline")
 	if showsDates && !a.has("--date") && q.hasSetting("log.date") {
 		heed(!isOwn || !q.spellDates(a, format), "log.date")
@@ -77,7 +77,7 @@ func (q *question) spellDates(a arguments, format string) bool {
 	author, committer, areKnown := strings.Cut(strings.ReplaceAll(q.get(answers.Dates), "%", "%%"), "\x00")
 	spelt := strings.NewReplacer("%%", "%%", "%ad", author, "%cd", committer).Replace(format)
 	rest := strings.ReplaceAll(spelt, "%%", "")
-	if !areKnown || styledDate.MatchString(rest) || strings.Contains(rest, "%<") || strings.Contains(rest, "%>") {
+	if !areKnown || styledDate().MatchString(rest) || strings.Contains(rest, "%<") || strings.Contains(rest, "%>") {
 		return false
 	}
 	withFormat := func(format string) []string {

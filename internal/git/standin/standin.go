@@ -14,13 +14,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/kballard/go-shellquote"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -150,7 +150,7 @@ var commands = map[string]func(*question) (Reply, error){
 func unknownOption(option string) error { return fmt.Errorf("they have no answer for %s", option) }
 
 // harmlessSetting matches those that change no stored answer.
-var harmlessSetting = regexp.MustCompile(`(?i)^(core\.(abbrev=\d+$|fsmonitor|pager|longpaths)|` +
+var harmlessSetting = lazy.Regexp(`(?i)^(core\.(abbrev=\d+$|fsmonitor|pager|longpaths)|` +
 	`color\.\w+=(false|never)$|(advice|gc|i18n|log|protocol|safe|user)\.)`)
 
 // parse reads the options that come before the command. It returns the value of --git-dir, and an option that it does
@@ -170,7 +170,7 @@ func (q *question) parse(words []string) (gitDir, unknown string) {
 			if key, digits, _ := strings.Cut(strings.ToLower(value), "="); key == "core.abbrev" {
 				q.abbrev = digits
 			}
-			if !harmlessSetting.MatchString(value) {
+			if !harmlessSetting().MatchString(value) {
 				unknown = "the setting " + value
 			}
 		case "--git-dir":

@@ -6,10 +6,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"sync"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // MaxBytes bounds what is kept: half from the start, and half from the end.
@@ -20,7 +21,7 @@ const half = MaxBytes / 2
 // Gap returns the line that stands for bytes that were dropped.
 func Gap(dropped int64) []byte { return fmt.Appendf(nil, "\n[%d bytes left out]\n", dropped) }
 
-var gapPattern = regexp.MustCompile(`^\n\[(\d{1,18}) bytes left out\]\n`)
+var gapPattern = lazy.Regexp(`^\n\[(\d{1,18}) bytes left out\]\n`)
 
 // A Buffer keeps the head and the tail of what is written to it. It is safe for concurrent use.
 type Buffer struct {
@@ -101,7 +102,7 @@ func Rest(stored []byte, offset int64) []byte {
 	if offset <= half || len(stored) <= MaxBytes {
 		return skip(stored, offset)
 	}
-	gap := gapPattern.FindSubmatch(stored[half:])
+	gap := gapPattern().FindSubmatch(stored[half:])
 	if gap == nil {
 		return skip(stored, offset)
 	}

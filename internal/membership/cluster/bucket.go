@@ -7,9 +7,9 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
-	"regexp"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
@@ -38,7 +38,7 @@ func (p BucketPlace) Continues(was BucketPlace) bool {
 }
 
 // amazonBucketHost matches BUCKET.ENDPOINT. Of any other host, only the server knows whether it names a bucket.
-var amazonBucketHost = regexp.MustCompile(
+var amazonBucketHost = lazy.Regexp(
 	`^(.+)\.(s3(?:-fips)?(?:\.dualstack)?(?:[.-][a-z]{2,4}(?:-[a-z]+)+-\d+)?\.amazonaws\.com(?:\.cn)?(?::\d+)?)$`)
 
 // Place checks the settings. Its errors never quote the URL, in which someone may have put a key.
@@ -49,7 +49,7 @@ func (b Bucket) Place() (BucketPlace, error) {
 	}
 	name, prefix, _ := strings.Cut(strings.Trim(path.Clean("/"+parsed.Path), "/"), "/")
 	host := parsed.Host
-	if parts := amazonBucketHost.FindStringSubmatch(strings.ToLower(host)); parts != nil {
+	if parts := amazonBucketHost().FindStringSubmatch(strings.ToLower(host)); parts != nil {
 		host, name, prefix = parts[2], parts[1], path.Join(name, prefix)
 	}
 	switch {

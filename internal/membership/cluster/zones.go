@@ -3,9 +3,9 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
@@ -21,11 +21,11 @@ import (
 // MinZones lets a write find two zones while one is lost.
 const MinZones = 3
 
-var zoneName = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9._-]{0,62})?$`)
+var zoneName = lazy.Regexp(`^([A-Za-z0-9][A-Za-z0-9._-]{0,62})?$`)
 
 // ValidateZone returns an error unless zone is empty or a name.
 func ValidateZone(zone string) error {
-	if !zoneName.MatchString(zone) {
+	if !zoneName().MatchString(zone) {
 		return fmt.Errorf("%q cannot name a zone: use up to 63 letters, digits, '.', '_' and '-', "+
 			"and begin with a letter or digit", zone)
 	}

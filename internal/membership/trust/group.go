@@ -29,7 +29,7 @@ func (i Identity) ValidateInvited() error {
 	if g == "" {
 		return i.Validate()
 	}
-	if g.prefix() == "" || !nodeName.MatchString(g.NewName()) {
+	if g.prefix() == "" || !nodeName().MatchString(g.NewName()) {
 		return fmt.Errorf("%q cannot name a group: put 1 to 51 lower-case letters, digits and hyphens before the *", g)
 	}
 	return nil

@@ -8,10 +8,11 @@ package trust
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // A Role says what the holder of a credential may do.
@@ -56,13 +57,13 @@ type Identity struct {
 const MaxUserName = 255
 
 // A node's name is one DNS label, so that TLS itself can check it.
-var nodeName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+var nodeName = lazy.Regexp(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 // Validate reports why no credential can be issued for the identity.
 func (i Identity) Validate() error {
 	switch {
 	case i.Role.IsNode():
-		if !nodeName.MatchString(i.Name) {
+		if !nodeName().MatchString(i.Name) {
 			return fmt.Errorf("%q cannot name a node: use 1 to 63 lower-case letters, digits and inner hyphens", i.Name)
 		}
 	case i.Role.IsUser():

@@ -7,13 +7,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // Nothing is at these paths. That a step looked there tells what it was doing.
@@ -78,7 +79,7 @@ func NewMachine(dir string, environ []string) *Machine {
 }
 
 // rewriting matches those of ccache's settings that change the compiler or its arguments.
-var rewriting = regexp.MustCompile(`(?m)^\s*(base_dir|compiler|path|prefix_command|prefix_command_cpp|umask)[ \t]*=[ \t]*\S`)
+var rewriting = lazy.Regexp(`(?m)^\s*(base_dir|compiler|path|prefix_command|prefix_command_cpp|umask)[ \t]*=[ \t]*\S`)
 
 func ccacheRewrites() bool {
 	if os.Getenv("CCACHE_DISABLE") != "" {
@@ -89,7 +90,7 @@ func ccacheRewrites() bool {
 		os.Getenv("CCACHE_CONFIGPATH"), cmp.Or(os.Getenv("CCACHE_DIR"), home+"/.ccache") + "/ccache.conf",
 		cmp.Or(os.Getenv("XDG_CONFIG_HOME"), home+"/.config") + "/ccache/ccache.conf", "/etc/ccache.conf",
 	} {
-		if text, _ := os.ReadFile(file); rewriting.Match(text) { // most are absent
+		if text, _ := os.ReadFile(file); rewriting().Match(text) { // most are absent
 			return true
 		}
 	}

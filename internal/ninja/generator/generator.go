@@ -11,12 +11,12 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -312,7 +312,7 @@ func (x *Translation) filesOf(edge *manifest.Edge) (files []string) {
 	return files
 }
 
-var tarUpdates = regexp.MustCompile(
+var tarUpdates = lazy.Regexp(
 	`(^|[\s;&|(/])tar\s+(-?[afhjJvz]*u[afhjJvz]*|([^;&|]*\s)?(-[ahjJvz]*u[afhjJvz]*|--update))\s`)
 
 // check returns why no step can run an edge.
@@ -348,7 +348,7 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 		return errors.New("it has a dyndep file; with those whose files it may use, " + offline.RunTogether)
 	case edge.Console() && !x.isGoal(edge):
 		return errors.New("it is in the console pool; leave it out of the targets, or name it with --together")
-	case tarUpdates.MatchString(text):
+	case tarUpdates().MatchString(text):
 		return errors.New("it updates an archive by the times of files; with those that write them, " + offline.RunTogether)
 	}
 	return nil

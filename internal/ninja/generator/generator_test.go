@@ -13,7 +13,7 @@ func TestUpdatesArchive(t *testing.T) {
 		"tar cf a.tar a; sort -u a >guitar":  false,
 		"cp -u a.tar b && ./star -u a.tar b": false,
 	} {
-		if got := tarUpdates.MatchString(text); got != want {
+		if got := tarUpdates().MatchString(text); got != want {
 			t.Errorf("%s: got %t", text, got)
 		}
 	}

@@ -5,18 +5,18 @@ package generator
 
 import (
 	"path"
-	"regexp"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
 
 var (
 	// comparingFlag matches the flags by which tar, zip and gzip may compare times, unpack them or run a program.
-	comparingFlag = regexp.MustCompile(`^(--(newer|after|clamp|keep-newer|listed|update|dif|compare|extract|get|` +
+	comparingFlag = lazy.Regexp(`^(--(newer|after|clamp|keep-newer|listed|update|dif|compare|extract|get|` +
 		`filesync|freshen|from-date|before-date|decompress|uncompress|use-compress|checkpoint)|` +
 		`-[A-Za-z]*[INgudxS]|-tt?$)`)
-	tarCreates = regexp.MustCompile(`^(--create|-?[achjJvzf]*c[achjJvzf]*)$`)
+	tarCreates = lazy.Regexp(`^(--create|-?[achjJvzf]*c[achjJvzf]*)$`)
 )
 
 // markPackers has the edges repeat that only make an archive. Its times are not the clock's, so no later edge may be
@@ -57,8 +57,8 @@ func onlyPacks(text string) (packs, harmless bool) {
 		case "rcc":
 			packs = true
 		case "tar", "zip", "gzip":
-			compares := slices.ContainsFunc(words, comparingFlag.MatchString)
-			if packs = true; compares || name == "tar" && !slices.ContainsFunc(words, tarCreates.MatchString) ||
+			compares := slices.ContainsFunc(words, comparingFlag().MatchString)
+			if packs = true; compares || name == "tar" && !slices.ContainsFunc(words, tarCreates().MatchString) ||
 				name == "zip" && slices.Contains(words, "-f") {
 				return false, false
 			}

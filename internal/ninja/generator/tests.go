@@ -8,25 +8,25 @@ import (
 	"maps"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/kballard/go-shellquote"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 )
 
 // endsCall matches a word of the shell's that is no argument.
-var endsCall = regexp.MustCompile(`^([&|;]+$|\d?[<>])`)
+var endsCall = lazy.Regexp(`^([&|;]+$|\d?[<>])`)
 
 // ctestCalls returns the arguments of each call of ctest in a command, as from the build directory.
 func (x *Translation) ctestCalls(command string) (calls [][]string, _ error) {
 	words, err := shellquote.Split(command)
 	for dir := x.Dir; len(words) > 0; {
-		end := slices.IndexFunc(append(words, ";"), endsCall.MatchString)
+		end := slices.IndexFunc(append(words, ";"), endsCall().MatchString)
 		call := words[:end]
 		if words = words[min(end+1, len(words)):]; len(call) == 2 && call[0] == "cd" {
 			dir = call[1]
@@ -37,7 +37,7 @@ func (x *Translation) ctestCalls(command string) (calls [][]string, _ error) {
 			} else if at > 0 && at < len(arguments) && !path.IsAbs(arguments[at]) {
 				arguments[at] = path.Join(dir, arguments[at])
 			}
-			if calls = append(calls, arguments); slices.ContainsFunc(arguments, expands.MatchString) {
+			if calls = append(calls, arguments); slices.ContainsFunc(arguments, expands().MatchString) {
 				err = errors.New("only a shell could expand them")
 			}
 		}
@@ -45,7 +45,7 @@ func (x *Translation) ctestCalls(command string) (calls [][]string, _ error) {
 	return calls, err
 }
 
-var expands = regexp.MustCompile("`|[$][\\w({]")
+var expands = lazy.Regexp("`|[$][\\w({]")
 
 // describeSuite must come before offline.Settle.
 func (x *Translation) describeSuite() (found offline.Suite) {

@@ -5,11 +5,11 @@ package generator
 import (
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
@@ -53,7 +53,7 @@ func (x *Translation) isSource(file string) bool {
 	return err == nil && info.ModTime().Unix() == blobs.FixedTime
 }
 
-var stampingFlag = regexp.MustCompile(`\s(-flto|--?coverage|-ftest-coverage|-fprofile-(arcs|generate))\b`)
+var stampingFlag = lazy.Regexp(`\s(-flto|--?coverage|-ftest-coverage|-fprofile-(arcs|generate))\b`)
 
 // compilerVaries reports whether GCC writes other bytes in each run of an edge. It dumps its memory into a precompiled
 // header, and puts a random number into an object for the linker's optimizer or for coverage.
@@ -61,7 +61,7 @@ func (x *Translation) compilerVaries(edge *manifest.Edge) bool {
 	isHeader := func(node *manifest.Node) bool { return path.Ext(node.Path) == ".gch" }
 	text := x.command(edge)
 	return (slices.ContainsFunc(edge.AllOutputs(), isHeader) ||
-		stampingFlag.MatchString(text) && !strings.Contains(text, " -frandom-seed=")) && !x.namesClang(edge)
+		stampingFlag().MatchString(text) && !strings.Contains(text, " -frandom-seed=")) && !x.namesClang(edge)
 }
 
 // markKeepers has edges hand on what they add to ~/.cache, if a later edge names that. Those that prepare a nested

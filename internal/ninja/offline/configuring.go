@@ -11,11 +11,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -66,7 +66,7 @@ func readWatching() (w watching, _ error) {
 }
 
 // configures captures the part of a generator's script from the call of Watch to that of the translation.
-var configures = regexp.MustCompile("sh\x00-[a-z]*c\x00(?s:.*?)" +
+var configures = lazy.Regexp("sh\x00-[a-z]*c\x00(?s:.*?)" +
 	`(\S*quarry (?:` + WatchVerb + `|meson )(?s:.*?))\s*(?:;|&&|\n)\s*\S*quarry ninja `)
 
 // TryConfiguring comes before the translation. If the commands since Watch may have gone by the sources' times, it puts
@@ -101,12 +101,12 @@ func TryConfiguring() error {
 	if err != nil {
 		return err
 	}
-	script := configures.FindSubmatch(arguments)
+	script := configures().FindSubmatch(arguments)
 	if script == nil {
 		return fmt.Errorf("the generator may go by the times of sources, so Quarry must configure again; "+
 			`give it the command "sh -ec './quarry %s; COMMANDS; ./quarry ninja ...'"`, WatchVerb)
 	}
-	if beginsUnchanged.Match(arguments) && lookAt(spareDir) != nil {
+	if beginsUnchanged().Match(arguments) && lookAt(spareDir) != nil {
 		if err := t.takeSpares(); err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func TryConfiguring() error {
 }
 
 // beginsUnchanged matches the command of a generator that changes no source's bytes before Watch.
-var beginsUnchanged = regexp.MustCompile("sh\x00-[a-z]*c\x00" +
+var beginsUnchanged = lazy.Regexp("sh\x00-[a-z]*c\x00" +
 	`(touch [\w./ -]+; *)*\./quarry (` + WatchVerb + `|meson )`)
 
 // takeSpares finds the originals of the edited sources.
@@ -142,7 +142,7 @@ func (t *trial) mayHaveAsked() bool {
 	isProjects := func(program Path) bool {
 		name := string(program)
 		_, isInput := t.start[program]
-		return (!isInput || step.Within(name, ProjectDir)) && !toolsOwn.MatchString(name) && isProgram(name)
+		return (!isInput || step.Within(name, ProjectDir)) && !toolsOwn().MatchString(name) && isProgram(name)
 	}
 	isSourceFile := func(path Path) bool { return t.isSource(path) && t.start[path].kind.IsRegular() }
 	if t.looks.ranMake() || t.looks.programs["rsync"] || slices.ContainsFunc(t.looks.own, isProjects) ||

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -59,7 +59,7 @@ func (r Run) executeAndNote(command []string) (err error) {
 	return c.note(needsOrder)
 }
 
-var fileName = regexp.MustCompile(`[^\s/'"=<>|&;()]+`)
+var fileName = lazy.Regexp(`[^\s/'"=<>|&;()]+`)
 
 func (c *custom) attempt(a attempt) (_ survey, err error) {
 	if err = a.emptyTemp(); err == nil && !a.isFirst {
@@ -90,7 +90,7 @@ func (c *custom) attempt(a attempt) (_ survey, err error) {
 // survey comes before the command. Of the sources, it asks about those that the command names.
 func (c *custom) survey() (survey, error) {
 	named := map[string]bool{}
-	for _, name := range fileName.FindAllString(strings.Join(c.command, " "), -1) {
+	for _, name := range fileName().FindAllString(strings.Join(c.command, " "), -1) {
 		named[name] = true
 	}
 	inTemp, err := listTemp(func(cache Path) bool { return !c.borrowed.entries[cache] })

@@ -9,15 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
 
 // printedTime matches what __TIMESTAMP__ becomes.
-var printedTime = regexp.MustCompile(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
+var printedTime = lazy.Regexp(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
 
 type dateNote struct {
 	Path Path
@@ -68,5 +68,5 @@ func mayPrintTime(words []string) bool {
 		return true
 	}
 	text, err := exec.Command("/bin/sh", "-c", (&command.Compiler{Words: words}).Preprocessing()).Output()
-	return err != nil || printedTime.Match(text)
+	return err != nil || printedTime().Match(text)
 }

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -41,7 +41,7 @@ func DescribeSystem() string {
 }
 
 // unrepeatable matches the logs and private records of CMake, Meson and ninja that differ from one run to the next.
-var unrepeatable = regexp.MustCompile(`/(` +
+var unrepeatable = lazy.Regexp(`/(` +
 	`CMakeFiles/(CMakeOutput\.log|CMakeError\.log|CMakeConfigureLog\.yaml|CMakeScratch|_CMakeLTOTest-\w+|[^/]+/CMakeDetermineCompilerABI_\w+\.bin)|` +
 	`\.ninja_(log|deps)|meson-logs/meson-log\.txt|meson-info/intro-(tests|benchmarks)\.json|__CMake_build/cmake_trace\.txt|` +
 	`meson-private/((build|install|meson_test_setup|meson_benchmark_setup)\.dat(\.prev)?|__CMake_compiler_info__|cmake_[^/]+/)` +
@@ -58,12 +58,12 @@ func Settle(callsMeson bool) error {
 		switch name := string(path); {
 		case seen.kind&fs.ModeSymlink != 0 || seen.info.ModTime().Unix() == blobs.FixedTime: // a link or an input
 		case callsMeson && (strings.Contains(name, "/meson-private/") || strings.Contains(name, "/meson-info/")) &&
-			!pickledCommand.MatchString(name):
+			!pickledCommand().MatchString(name):
 		case strings.HasSuffix(name, "/meson-private/coredata.dat"): // the manifest depends on it, and may be translated again
 			err = errors.Join(os.Truncate(name, 0), os.Chtimes(name, time.Time{}, seen.info.ModTime()))
-		case unrepeatable.MatchString(name) || seen.kind.IsDir() && unrepeatable.MatchString(name+"/"):
+		case unrepeatable().MatchString(name) || seen.kind.IsDir() && unrepeatable().MatchString(name+"/"):
 			err = os.RemoveAll(name)
-		case pickledCommand.MatchString(name):
+		case pickledCommand().MatchString(name):
 			err = sortPickledNames(name)
 		}
 		if err != nil {

@@ -58,7 +58,7 @@ func (l *looks) update() {
 			}
 		case access.Kind == tracer.Look && access.Glance == tracer.AtStatus:
 			path := resolve(access)
-			if l.statted[path] = true; ownRuns && toolsOwn.MatchString(string(l.own[len(l.own)-1])) {
+			if l.statted[path] = true; ownRuns && toolsOwn().MatchString(string(l.own[len(l.own)-1])) {
 				l.probed = append(l.probed, path)
 			}
 		case access.Kind == tracer.Look && access.Glance == tracer.NoGlance:

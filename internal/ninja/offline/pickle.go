@@ -6,11 +6,12 @@ package offline
 import (
 	"bytes"
 	"os"
-	"regexp"
 	"slices"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
-var pickledCommand = regexp.MustCompile(`/meson-private/meson_exe_[^/]+\.dat$`)
+var pickledCommand = lazy.Regexp(`/meson-private/meson_exe_[^/]+\.dat$`)
 
 // sortPickledNames orders the set of variables' names in a command that Meson has pickled, which Python writes
 // in a random order. Each member is a reference to an earlier string: BINGET and a byte, or LONG_BINGET and four.

@@ -9,15 +9,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // RanksFile is among the parts if the generator's files have an order. It has offsets like those of an encore.
 const RanksFile = "ranks.json"
 
 // toolsOwn matches the files in which CMake and Meson describe the build.
-var toolsOwn = regexp.MustCompile(`/(CMakeFiles|meson-(private|info|logs))/|` +
+var toolsOwn = lazy.Regexp(`/(CMakeFiles|meson-(private|info|logs))/|` +
 	`/(CMakeCache\.txt|cmake_install\.cmake|CTestTestfile\.cmake|compile_commands\.json|build[^/]*\.ninja|\.(git|hg)ignore)$`)
 
 // writeRanks gives the tool's own files one time, that of the last, so that a plain project has one order in each run.
@@ -28,7 +29,7 @@ func writeRanks(parts string, changes []Change) error {
 	for _, change := range changes {
 		if info, err := peek(change.Path); err != nil || change.Time != nil || info.IsDir() {
 			continue
-		} else if toolsOwn.MatchString(string(change.Path)) {
+		} else if toolsOwn().MatchString(string(change.Path)) {
 			own, described = append(own, change), max(described, info.ModTime().UnixNano())
 		} else {
 			ranked = append(ranked, change)
@@ -80,7 +81,7 @@ func (h history) mayHaveSeenRanks(l looks) bool {
 	seen := map[bool]int{}
 	for path, change := range h {
 		if change.Time == nil && change.Tick <= last && !change.Mode.IsDir() && (l.maySeeTime(path) || l.opened[path]) {
-			seen[toolsOwn.MatchString(string(path))]++
+			seen[toolsOwn().MatchString(string(path))]++
 		}
 	}
 	return seen[false]+min(seen[true], 1) > 1

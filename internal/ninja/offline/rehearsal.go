@@ -14,10 +14,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -32,7 +32,7 @@ const (
 
 // callsCMake matches the command of a generator that calls CMake, as those of "quarry init" do. It captures what comes
 // before that call, and then the rest.
-var callsCMake = regexp.MustCompile("^(?:\\./quarry\x00" + answers.WrapVerb + "\x00)?sh\x00-e?c\x00" +
+var callsCMake = lazy.Regexp("^(?:\\./quarry\x00" + answers.WrapVerb + "\x00)?sh\x00-e?c\x00" +
 	`(?:\./quarry ` + WatchVerb + `; )?` +
 	`((?s:.*?)(?:; | && |\n))??(cmake .*?)(?:; | && |\n)\./quarry ninja `)
 
@@ -62,7 +62,7 @@ func (p *Plan) PlanRehearsal(used Path, buildDir string) (Rehearsal, error) {
 	if err != nil {
 		return Rehearsal{}, err
 	}
-	if match := callsCMake.FindSubmatch(arguments); match != nil && (p.Watched || len(match[1]) == 0) &&
+	if match := callsCMake().FindSubmatch(arguments); match != nil && (p.Watched || len(match[1]) == 0) &&
 		lookAt(buildDir+"/CMakeLists.txt") == nil {
 		return Rehearsal{string(match[1]) + string(match[2]), buildDir, len(match[1]) > 0}, nil
 	} else if used != "" {
@@ -143,7 +143,7 @@ func (c LinkCheck) rehearse(plan *Plan, link Path) error {
 //go:embed walk.cmake
 var walkFunction string
 
-var recursiveGlob = regexp.MustCompile(`(?m)^[ \t]*(?i:file)[ \t]*\(\s*GLOB_RECURSE\b`)
+var recursiveGlob = lazy.Regexp(`(?m)^[ \t]*(?i:file)[ \t]*\(\s*GLOB_RECURSE\b`)
 
 // spareFromWalks edits scripts so that a recursive glob leaves the links untouched that it would only pass.
 // CMake asks what each leads to, and has no use for the answer.
@@ -158,8 +158,8 @@ func spareFromWalks(links strayLinks, scripts []string) error {
 	}
 	for _, script := range scripts {
 		text, err := os.ReadFile(script)
-		if err == nil && recursiveGlob.Match(text) {
-			err = os.WriteFile(script, recursiveGlob.ReplaceAll(text, []byte("include("+function+")\nquarry_walk(")), 0)
+		if err == nil && recursiveGlob().Match(text) {
+			err = os.WriteFile(script, recursiveGlob().ReplaceAll(text, []byte("include("+function+")\nquarry_walk(")), 0)
 		}
 		if err != nil {
 			return err

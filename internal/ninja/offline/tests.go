@@ -14,12 +14,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/kballard/go-shellquote"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -360,13 +360,13 @@ func (t testRun) executeOwnTarget(words []string) error {
 	var printed bytes.Buffer
 	t.Run.output = io.MultiWriter(t.Run.output, &printed)
 	err := t.execute(words)
-	if err == nil && ctestFoundNone.Match(printed.Bytes()) && !bytes.Contains(printed.Bytes(), []byte("% tests passed")) {
+	if err == nil && ctestFoundNone().Match(printed.Bytes()) && !bytes.Contains(printed.Bytes(), []byte("% tests passed")) {
 		return fmt.Errorf(`CTest has found nothing to run in the target "test", so %w`, errNoTests)
 	}
 	return err
 }
 
-var ctestFoundNone = regexp.MustCompile(`(?m)^No (tests were found!!!|test configuration file found!)$`)
+var ctestFoundNone = lazy.Regexp(`(?m)^No (tests were found!!!|test configuration file found!)$`)
 
 // runOrFollow gives a test that has missed a file one more run, after the earlier tests that may make it.
 // That proves nothing, so it leaves a trace for which the whole suite runs in order.
@@ -392,11 +392,11 @@ func (t testRun) runOrFollow() error {
 	return t.runTest()
 }
 
-var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
+var shellVariable = lazy.Regexp(`^[A-Za-z_]\w*=`)
 
 // execute brings back the variables that the shell which sets the limits may drop for their names.
 func (t testRun) execute(words []string) error {
-	if odd := slices.DeleteFunc(os.Environ(), shellVariable.MatchString); len(odd) > 0 {
+	if odd := slices.DeleteFunc(os.Environ(), shellVariable().MatchString); len(odd) > 0 {
 		words = slices.Concat([]string{"env", "--"}, odd, words)
 	}
 	return t.Run.execute(words)

@@ -76,7 +76,7 @@ func (t *trial) mayHaveCompared() bool {
 	for path := range t.looks.statted {
 		switch name := string(path); {
 		case !t.isLevel(path) || t.start[path].kind.IsDir() && (passed[path] || !t.isSource(path)):
-		case t.isUndated && (toolsOwn.MatchString(name) || t.looks.programs[filepath.Base(name)]):
+		case t.isUndated && (toolsOwn().MatchString(name) || t.looks.programs[filepath.Base(name)]):
 		case t.isUndated && step.Within(name, t.dir) && t.looks.isListings(path):
 		case t.isUndated && filepath.Ext(name) == ".py" && t.looks.opened[path]:
 			modules++

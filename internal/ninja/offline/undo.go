@@ -110,7 +110,7 @@ func (t *trial) agree(a, b *run, path Path) bool {
 func isByProduct(path Path) bool {
 	name := string(path)
 	return strings.HasSuffix(name, ".log") || strings.HasSuffix(name, "~") ||
-		strings.Contains(name+"/", "/autom4te.cache/") || unrepeatable.MatchString(name)
+		strings.Contains(name+"/", "/autom4te.cache/") || unrepeatable().MatchString(name)
 }
 
 // undo removes what the last run has added, and makes what it has changed in the BuildMount as that was staged. A file with no

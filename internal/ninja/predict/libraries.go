@@ -5,10 +5,10 @@ import (
 	"debug/elf"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
 
@@ -129,7 +129,7 @@ func parseLibrary(name string) (named []include) {
 	return named
 }
 
-var sectionsCommand = regexp.MustCompile(`SECTIONS\s*(\{|/\*|#)`)
+var sectionsCommand = lazy.Regexp(`SECTIONS\s*(\{|/\*|#)`)
 
 // PlacesSections reports whether one of the linker's inputs may be a script with a SECTIONS command.
 func PlacesSections(name string) bool {
@@ -137,7 +137,7 @@ func PlacesSections(name string) bool {
 		return false
 	}
 	text, err := os.ReadFile(name)
-	return err != nil || sectionsCommand.Match(text)
+	return err != nil || sectionsCommand().Match(text)
 }
 
 func parseShared(name string) (named []include) {

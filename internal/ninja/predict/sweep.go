@@ -3,10 +3,10 @@ package predict
 import (
 	"os"
 	"path"
-	"regexp"
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 )
 
@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	trialName = regexp.MustCompile("^" + trialPrefix + `\d+$`)
+	trialName = lazy.Regexp("^" + trialPrefix + `\d+$`)
 	swept     sync.Once
 )
 
@@ -25,7 +25,7 @@ var (
 func sweepTrials(parent string) {
 	names, _ := disk.ReadNames(parent) // a later build tries again
 	for _, name := range names {
-		if !trialName.MatchString(name) {
+		if !trialName().MatchString(name) {
 			continue
 		}
 		at := path.Join(parent, name)

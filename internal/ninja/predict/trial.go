@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -47,14 +48,14 @@ var (
 		lld ar ranlib objcopy cmake cat cp ln rm touch grep sed`)
 
 	gccSign, clangSign = regexp.MustCompile(`(?m)^gcc version `), regexp.MustCompile(`clang version `)
-	archiverSign       = regexp.MustCompile(`(?i)zero for .*timestamp`)
-	timelessSign       = regexp.MustCompile(`(?i)zero for .*timestamp.*\(default\)`)
+	archiverSign       = lazy.Regexp(`(?i)zero for .*timestamp`)
+	timelessSign       = lazy.Regexp(`(?i)zero for .*timestamp.*\(default\)`)
 	cmakeSign, gnuSign = regexp.MustCompile(`cmake version `), regexp.MustCompile(`\(GNU (coreutils|grep|sed)\)`)
-	searchList         = regexp.MustCompile(`(?s)search starts here:\n(.*)End of search list`)
-	libraryPath        = regexp.MustCompile(`(?m)^LIBRARY_PATH=(.*)$`)
-	targetLine         = regexp.MustCompile(`(?m)^Target: (.*)$`)
-	elfTarget          = regexp.MustCompile(`-(linux|elf|eabi|none)|^avr$`)
-	settingsFile       = regexp.MustCompile(`(?m)^(Reading specs from|Configuration file:) (.*)$`)
+	searchList         = lazy.Regexp(`(?s)search starts here:\n(.*)End of search list`)
+	libraryPath        = lazy.Regexp(`(?m)^LIBRARY_PATH=(.*)$`)
+	targetLine         = lazy.Regexp(`(?m)^Target: (.*)$`)
+	elfTarget          = lazy.Regexp(`-(linux|elf|eabi|none)|^avr$`)
+	settingsFile       = lazy.Regexp(`(?m)^(Reading specs from|Configuration file:) (.*)$`)
 )
 
 // IsHelper reports whether a tool that is understood may start a program.
@@ -78,12 +79,12 @@ func Trials(call command.Call) (trials []Trial) {
 	case command.Driver:
 		return compilerTrials(call.Compiler)
 	case command.Archiver:
-		t := Trial{Script: program + " --help; " + program + ` qcs "$T/new.a" "$T/member.o"`, program: word, sign: timelessSign}
+		t := Trial{Script: program + " --help; " + program + ` qcs "$T/new.a" "$T/member.o"`, program: word, sign: timelessSign()}
 		if command.ToolName(word) == "ranlib" {
 			t.Script = program + " --help; " + program + ` "$T/archive.a"`
 		}
 		if strings.HasSuffix(strings.TrimRight(call.Words[1], "qrcsST"), "D") && strings.Trim(call.Words[1], "-qrcsSDT") == "" {
-			t.Script, t.sign = t.Script+" # told to store no times", archiverSign
+			t.Script, t.sign = t.Script+" # told to store no times", archiverSign()
 		}
 		return []Trial{t}
 	case command.CMake:
@@ -137,11 +138,11 @@ func (t Trial) Run(ctx context.Context, runner *local.Runner, env []string) (*Fi
 			f.Libraries = append(f.Libraries, path.Dir(at))
 		}
 	}
-	if list := libraryPath.FindStringSubmatch(run.Output); list != nil && t.links { // gold lists directories, and seeks no name in them
+	if list := libraryPath().FindStringSubmatch(run.Output); list != nil && t.links { // gold lists directories, and seeks no name in them
 		f.Libraries = append(f.Libraries, strings.Split(list[1], ":")...)
 	}
 	slices.Sort(f.Libraries)
-	if list := searchList.FindStringSubmatch(run.Output); list != nil {
+	if list := searchList().FindStringSubmatch(run.Output); list != nil {
 		for line := range strings.Lines(list[1]) {
 			if strings.HasPrefix(line, " ") {
 				f.Includes = append(f.Includes, strings.TrimSpace(line))
@@ -191,10 +192,10 @@ func (t Trial) judge(ctx context.Context, runner *local.Runner, f *Finding, outp
 		return fmt.Errorf("%s is not a tool that is understood: %s", t.program, cmp.Or(f.Unsure, "it does not answer as one"))
 	}
 	// For other systems the tools read more variables, and stamp the time on what they make.
-	if target := targetLine.FindStringSubmatch(output); target != nil && !elfTarget.MatchString(target[1]) {
+	if target := targetLine().FindStringSubmatch(output); target != nil && !elfTarget().MatchString(target[1]) {
 		return fmt.Errorf("it builds for %s", target[1])
 	}
-	for _, match := range settingsFile.FindAllStringSubmatch(output, -1) {
+	for _, match := range settingsFile().FindAllStringSubmatch(output, -1) {
 		text, err := os.ReadFile(runner.Path(match[2]))
 		if err == nil && t.sign == clangSign {
 			err = command.CheckFlags(string(text))
@@ -209,7 +210,7 @@ func (t Trial) judge(ctx context.Context, runner *local.Runner, f *Finding, outp
 }
 
 // specCondition matches the syntax around the flags in GCC's specs.
-var specCondition = regexp.MustCompile(`(?m)^#.*|^%rename.*|%\{[^:{}]*:|%\(\w+\)|[{};]`)
+var specCondition = lazy.Regexp(`(?m)^#.*|^%rename.*|%\{[^:{}]*:|%\(\w+\)|[{};]`)
 
 // checkSpecs admits a file of GCC's specs whose entries are the built-in ones, but for giving the linker flags that are understood.
 func (t Trial) checkSpecs(ctx context.Context, runner *local.Runner, specs string) error {
@@ -219,7 +220,7 @@ func (t Trial) checkSpecs(ctx context.Context, runner *local.Runner, specs strin
 	if err != nil {
 		return err
 	}
-	words := func(text string) []string { return strings.Fields(specCondition.ReplaceAllString(text, " ")) }
+	words := func(text string) []string { return strings.Fields(specCondition().ReplaceAllString(text, " ")) }
 	usual := words(string(builtIn))
 	for entry := range strings.SplitSeq(strings.ReplaceAll("\n"+specs, "\n*", "\x00*"), "\x00") {
 		switch found := words(entry); {

@@ -3,10 +3,10 @@ package replay
 import (
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
@@ -17,10 +17,10 @@ const (
 )
 
 var (
-	cacheEntry = regexp.MustCompile(`(?m)^(?:"([^"\n]*)"|([^#/\n:][^\n:]*)):(\w+)=(?:'(.*\s)'|(.*))$`)
+	cacheEntry = lazy.Regexp(`(?m)^(?:"([^"\n]*)"|([^#/\n:][^\n:]*)):(\w+)=(?:'(.*\s)'|(.*))$`)
 	// property matches the entries that say how another is shown.
-	property          = regexp.MustCompile(`-(ADVANCED|STRINGS|MODIFIED)$`)
-	compilerArguments = regexp.MustCompile(`_COMPILER_ARG1 "(.+)"\)`)
+	property          = lazy.Regexp(`-(ADVANCED|STRINGS|MODIFIED)$`)
+	compilerArguments = lazy.Regexp(`_COMPILER_ARG1 "(.+)"\)`)
 
 	// cmakeVariables are those from which a first run takes a setting.
 	cmakeVariables = map[string]string{
@@ -62,10 +62,10 @@ func newCMake(dir string) *Generator {
 
 func readCache(name string) Settings {
 	cache := Settings{}
-	for _, match := range cacheEntry.FindAllStringSubmatch(readText(name), -1) {
+	for _, match := range cacheEntry().FindAllStringSubmatch(readText(name), -1) {
 		name, s := match[1]+match[2], Setting{Kind: Choice, Type: match[3], Value: match[4] + match[5]}
 		switch {
-		case s.Type == "STATIC" || property.MatchString(name):
+		case s.Type == "STATIC" || property().MatchString(name):
 			continue
 		case s.Type == "INTERNAL":
 			s.Kind = Answer
@@ -95,7 +95,7 @@ func readCMake(locate func(string) string) Settings {
 		found += readText(file)
 		name := "CMAKE_" + strings.TrimSuffix(strings.TrimPrefix(path.Base(file), "CMake"), "Compiler.cmake") + "_COMPILER"
 		compiler, exists := cache[name]
-		if match := compilerArguments.FindStringSubmatch(readText(file)); exists && match != nil &&
+		if match := compilerArguments().FindStringSubmatch(readText(file)); exists && match != nil &&
 			!strings.Contains(compiler.Value, ";") {
 			separator := ";"
 			if _, fromVariable := cache[name+"_ARG1"]; fromVariable {

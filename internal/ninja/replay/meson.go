@@ -3,21 +3,21 @@ package replay
 import (
 	"encoding/json"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
 var (
 	// fromVariable matches the options that Meson may take from variables. It records all others that the user gives.
-	fromVariable = regexp.MustCompile(`^(build\.)?(\w+_args|pkg_config_path|cmake_prefix_path)$`)
+	fromVariable = lazy.Regexp(`^(build\.)?(\w+_args|pkg_config_path|cmake_prefix_path)$`)
 	// launcherPath matches what Meson reports by its path, and knows for a launcher only by its name.
-	launcherPath = regexp.MustCompile(`^\S*/(s?ccache )`)
+	launcherPath = lazy.Regexp(`^\S*/(s?ccache )`)
 
 	// unknownOptions matches the complaint about options that the user once gave, and the project no longer has.
-	unknownOptions = regexp.MustCompile(`Unknown options?: "([\w:., -]+)"`)
+	unknownOptions = lazy.Regexp(`Unknown options?: "([\w:., -]+)"`)
 
 	mesonVariables = map[string]string{
 		"c compiler": "CC", "cpp compiler": "CXX", "fortran compiler": "FC", "objc compiler": "OBJC",
@@ -40,7 +40,7 @@ func newMeson(command string) *Generator {
 // WithoutUnknown takes the output of a replay that has failed. It returns lines for the shell that have the next one go
 // without the options which Meson has refused, or "".
 func WithoutUnknown(output string) (lines string) {
-	if match := unknownOptions.FindStringSubmatch(output); match != nil {
+	if match := unknownOptions().FindStringSubmatch(output); match != nil {
 		for name := range strings.SplitSeq(match[1], ", ") {
 			lines += "sed -i '/^" + name + " = /d' meson-private/cmd_line.txt\n"
 		}
@@ -70,7 +70,7 @@ func readMeson(locate func(string) string) Settings {
 	all := Settings{}
 	for _, option := range options {
 		s := Setting{Kind: Answer, Value: string(option.Value)}
-		if option.Section != "user" && fromVariable.MatchString(option.Name) {
+		if option.Section != "user" && fromVariable().MatchString(option.Name) {
 			s.Kind = Choice
 		}
 		all[option.Name] = s
@@ -85,7 +85,7 @@ func readMeson(locate func(string) string) Settings {
 	for _, target := range targets {
 		for _, sources := range target.Sources {
 			if name := sources.Language + " compiler"; mesonVariables[name] != "" {
-				all[name] = Setting{Kind: Compiler, Value: launcherPath.ReplaceAllString(strings.Join(sources.Compiler, " "), "$1")}
+				all[name] = Setting{Kind: Compiler, Value: launcherPath().ReplaceAllString(strings.Join(sources.Compiler, " "), "$1")}
 			}
 		}
 	}

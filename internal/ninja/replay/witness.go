@@ -4,16 +4,16 @@ import (
 	"maps"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
 // cmakeFlag matches an argument that gives or removes settings, with its value unless that is the next argument.
-var cmakeFlag = regexp.MustCompile(`(?s)^(-[DUC]|--preset|--toolchain|--install-prefix)=?(.*)`)
+var cmakeFlag = lazy.Regexp(`(?s)^(-[DUC]|--preset|--toolchain|--install-prefix)=?(.*)`)
 
 // Witness records the command of the generator that has started this process to tidy up a build directory, as CMake and
 // Meson do when they have configured it. The filter selects the variables to keep.
@@ -52,7 +52,7 @@ func Witness(dir string, filter func([]string) []string) error {
 // takeFromCMake takes paths from the cache, where CMake has made them absolute.
 func (o Options) takeFromCMake(args []string, working string, cache Settings) {
 	for i := 0; i < len(args); i++ {
-		match := cmakeFlag.FindStringSubmatch(args[i])
+		match := cmakeFlag().FindStringSubmatch(args[i])
 		if match == nil {
 			continue
 		}

@@ -7,20 +7,21 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 var (
 	// writingCommand matches the start of each command that can give a setting a value.
-	writingCommand = regexp.MustCompile(
+	writingCommand = lazy.Regexp(
 		`(?im)^[ \t]*(set|option|cmake_dependent_option|set_property|get_filename_component|find_\w+)[ \t]*\(`)
 	// cmakeWord matches a comment, an argument or a parenthesis.
-	cmakeWord  = regexp.MustCompile(`^\s*(?:#\[=*\[(?s:.*?)\]=*\]|#.*|"((?s:\\.|[^"\\])*)"|(\[=*\[(?s:.*?)\]=*\]|[()]|(?:\\.|[^\s()#"])+))`)
-	nameBeside = regexp.MustCompile(`(?:(?:\.\.|HOME\}|~)/)+([^\s/"()]+)`)
+	cmakeWord  = lazy.Regexp(`^\s*(?:#\[=*\[(?s:.*?)\]=*\]|#.*|"((?s:\\.|[^"\\])*)"|(\[=*\[(?s:.*?)\]=*\]|[()]|(?:\\.|[^\s()#"])+))`)
+	nameBeside = lazy.Regexp(`(?:(?:\.\.|HOME\}|~)/)+([^\s/"()]+)`)
 	// computed matches the part of an argument that is not known by reading it.
-	computed = regexp.MustCompile(`(?s)^\[=*\[.*|\\.*|\$\w*\{.*\}`)
+	computed = lazy.Regexp(`(?s)^\[=*\[.*|\\.*|\$\w*\{.*\}`)
 )
 
 // A writer is a command that may give a setting a value.
@@ -52,12 +53,12 @@ func ReadScripts(have Settings, read []string) (all Scripts) {
 		} else if !isModule {
 			text := readText(name)
 			all.writers = append(all.writers, writersIn(text)...)
-			for _, match := range nameBeside.FindAllStringSubmatch(text, -1) {
+			for _, match := range nameBeside().FindAllStringSubmatch(text, -1) {
 				all.beside = append(all.beside, match[1])
 			}
 		} else if strings.HasPrefix(path.Base(name), "Find") {
 			all.writers = append(all.writers, slices.DeleteFunc(writersIn(readText(name)), func(w writer) bool {
-				return computed.MatchString(w.name)
+				return computed().MatchString(w.name)
 			})...)
 		}
 	}
@@ -71,7 +72,7 @@ func IsScript(name string) bool {
 
 func writersIn(text string) (writers []writer) {
 	const anything = "${}"
-	for _, at := range writingCommand.FindAllStringSubmatchIndex(text, -1) {
+	for _, at := range writingCommand().FindAllStringSubmatchIndex(text, -1) {
 		args := argumentsAt(text[at[1]:])
 		if len(args) == 0 {
 			continue
@@ -102,7 +103,7 @@ func writersIn(text string) (writers []writer) {
 // argumentsAt takes the text after a command's opening parenthesis.
 func argumentsAt(text string) (args []string) {
 	for depth := 1; ; {
-		match := cmakeWord.FindStringSubmatch(text)
+		match := cmakeWord().FindStringSubmatch(text)
 		if match == nil {
 			return args
 		}
@@ -125,7 +126,7 @@ func (all Scripts) Name(file string) bool { return slices.Contains(all.beside, p
 // MayGive reports whether some run of the project could give a setting a value.
 func (all Scripts) MayGive(name, value string) bool {
 	return slices.ContainsFunc(all.writers, func(w writer) bool {
-		if w.isSwitch && !computed.MatchString(w.value) {
+		if w.isSwitch && !computed().MatchString(w.value) {
 			return mayBe(w.name, name) && isOn(w.value) == isOn(value)
 		}
 		return mayBe(w.name, name) && mayBe(w.value, value) && (!w.isSwitch || value == "ON" || value == "OFF")
@@ -133,12 +134,12 @@ func (all Scripts) MayGive(name, value string) bool {
 }
 
 func mayBe(argument, text string) bool {
-	at := computed.FindStringIndex(argument)
+	at := computed().FindStringIndex(argument)
 	if at == nil {
 		return argument == text
 	}
 	rest, begins := strings.CutPrefix(text, argument[:at[0]])
-	return begins && (strings.HasSuffix(rest, argument[at[1]:]) || computed.MatchString(argument[at[1]:]))
+	return begins && (strings.HasSuffix(rest, argument[at[1]:]) || computed().MatchString(argument[at[1]:]))
 }
 
 func isOn(value string) bool {

@@ -5,10 +5,10 @@ package skim
 import (
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -19,19 +19,19 @@ type rule struct {
 }
 
 var (
-	anyMakefile  = regexp.MustCompile(`(?i)^(gnu)?makefile|\.(mk|make?)$`)
-	inclusion    = regexp.MustCompile(`(?m)^[-s]?include[ \t].*$`)
+	anyMakefile  = lazy.Regexp(`(?i)^(gnu)?makefile|\.(mk|make?)$`)
+	inclusion    = lazy.Regexp(`(?m)^[-s]?include[ \t].*$`)
 	builtInRules = []rule{{"%.c", []string{"%.y"}}, {"%.c", []string{"%.l"}}}
 
-	assignment = regexp.MustCompile(`(?m)^(\w+)\s*[:+?]?=(.*)$`)
-	reference  = regexp.MustCompile(`\$[({]\w+[)}]`)
+	assignment = lazy.Regexp(`(?m)^(\w+)\s*[:+?]?=(.*)$`)
+	reference  = lazy.Regexp(`\$[({]\w+[)}]`)
 	// ruleLine matches only a rule that has a command.
-	ruleLine   = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)`)
-	suffixRule = regexp.MustCompile(`^(\.\w+)(\.\w+)$`)
+	ruleLine   = lazy.Regexp(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)`)
+	suffixRule = lazy.Regexp(`^(\.\w+)(\.\w+)$`)
 )
 
 // IsMakefile reports whether a file has the name of a makefile, or of the template of one.
-func IsMakefile(file string) bool { return anyMakefile.MatchString(path.Base(file)) }
+func IsMakefile(file string) bool { return anyMakefile().MatchString(path.Base(file)) }
 
 // Generated returns the sources of each target of a makefile, where both exist. All paths are absolute.
 // It opens only files below root.
@@ -72,7 +72,7 @@ func withInclusions(file, root string) string {
 	const maxDepth = 3
 	text := textOf(file)
 	for range maxDepth {
-		text = inclusion.ReplaceAllStringFunc(text, func(line string) (whole string) {
+		text = inclusion().ReplaceAllStringFunc(text, func(line string) (whole string) {
 			for _, name := range strings.Fields(line)[1:] {
 				if included := inDir(path.Dir(file), name); step.Within(included, root) {
 					whole += textOf(included) + "\n"
@@ -96,7 +96,7 @@ func variablesOf(text string) variables {
 			values["top_srcdir"] = ".." + strings.Repeat("/..", strings.Count(subdir, "/"))
 		}
 	}
-	for _, match := range assignment.FindAllStringSubmatch(text, -1) {
+	for _, match := range assignment().FindAllStringSubmatch(text, -1) {
 		value := strings.TrimSpace(values[match[1]] + " " + values.expand(match[2]))
 		if !strings.HasSuffix(match[2], "srcdir@") && len(value) < maxScriptBytes {
 			values[match[1]] = value
@@ -106,17 +106,17 @@ func variablesOf(text string) variables {
 }
 
 func (v variables) expand(text string) string {
-	return reference.ReplaceAllStringFunc(text, func(name string) string { return v[name[2:len(name)-1]] })
+	return reference().ReplaceAllStringFunc(text, func(name string) string { return v[name[2:len(name)-1]] })
 }
 
 // rulesOf returns those first that make prefers.
 func rulesOf(text string) (rules []rule) {
 	values := variablesOf(text)
-	for _, match := range ruleLine.FindAllStringSubmatch(text, -1) {
+	for _, match := range ruleLine().FindAllStringSubmatch(text, -1) {
 		timed, _, _ := strings.Cut(values.expand(match[2]), "|")
 		sources := strings.Fields(timed)
 		for _, target := range strings.Fields(values.expand(match[1])) {
-			if endings := suffixRule.FindStringSubmatch(target); endings != nil {
+			if endings := suffixRule().FindStringSubmatch(target); endings != nil {
 				rules = append(rules, rule{"%" + endings[2], []string{"%" + endings[1]}})
 			} else if !strings.Contains(target, "%") {
 				rules = slices.Insert(rules, 0, rule{target, sources})

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -34,26 +35,26 @@ const (
 )
 
 var (
-	builds = regexp.MustCompile(start + anyDir +
+	builds = lazy.Regexp(start + anyDir +
 		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?` + makeVariable + `(?::-\w+)?[})]?)(?:$|[\s'";&|),])|` +
 		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b|` +
 		`\sg?make\s+(?:-[Cfj]|--directory)|/bin/g?make(?:$|[\s'"])`)
-	meson    = regexp.MustCompile(`(?i:\bmeson)\W+(?:compile|install|test|configure|introspect|devenv|dist)\b`)
-	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
+	meson    = lazy.Regexp(`(?i:\bmeson)\W+(?:compile|install|test|configure|introspect|devenv|dist)\b`)
+	compares = lazy.Regexp(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
 		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|` +
 		`(?i:file\s*\(\s*(?:TIMESTAMP|(?:COPY|INSTALL)\s[^)]*\sRENAME)\s)|` +
 		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
 		"(?:[$][(]|`)date" + call + `-r`)
-	copies = regexp.MustCompile(`(?i:\bfile)\s*\(\s*(?:COPY|INSTALL)\s|--install\b|\bcmake_install\.cmake`)
-	caches = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
+	copies = lazy.Regexp(`(?i:\bfile)\s*\(\s*(?:COPY|INSTALL)\s|--install\b|\bcmake_install\.cmake`)
+	caches = lazy.Regexp(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
 
-	programs    = regexp.MustCompile(start + `(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
-	interpreted = regexp.MustCompile(`(?m)(?:\b(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|source|include)|` +
+	programs    = lazy.Regexp(start + `(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
+	interpreted = lazy.Regexp(`(?m)(?:\b(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|source|include)|` +
 		`\s-P|--unpickle|(?:^|[\s;])\.)[\s'",(]+(?:-\w+[\s'",]+)*(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
-	entered = regexp.MustCompile(`(?:\bcd|\bchdir|\s-C|--directory|\bcwd|WORKING_DIRECTORY)[\s'"=,(]*` +
+	entered = lazy.Regexp(`(?:\bcd|\bchdir|\s-C|--directory|\bcwd|WORKING_DIRECTORY)[\s'"=,(]*` +
 		`(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
-	makefileFlag = regexp.MustCompile(`(?m)(?:\s-f\s*|--file=|^-?include\s+)(` + word + `)`)
-	comments     = regexp.MustCompile(`(?m)^\s*#.*$|(?s:""".*?""")`)
+	makefileFlag = lazy.Regexp(`(?m)(?:\s-f\s*|--file=|^-?include\s+)(` + word + `)`)
+	comments     = lazy.Regexp(`(?m)^\s*#.*$|(?s:""".*?""")`)
 )
 
 const maxScriptBytes, maxScripts, maxDirs = 1 << 20, 64, 32
@@ -77,28 +78,28 @@ func Command(text, dir, root string) *Signs {
 	for done := 0; done < len(s.texts); { // each may add others
 		text := s.texts[done]
 		done++
-		s.Builds = s.Builds || builds.MatchString(text)
-		s.Compares = s.Compares || s.Builds || compares.MatchString(text) || copies.MatchString(text)
-		s.Caches = s.Caches || caches.MatchString(text)
-		s.CallsMeson = s.CallsMeson || meson.MatchString(text)
-		for _, dir := range s.found(entered, text) {
+		s.Builds = s.Builds || builds().MatchString(text)
+		s.Compares = s.Compares || s.Builds || compares().MatchString(text) || copies().MatchString(text)
+		s.Caches = s.Caches || caches().MatchString(text)
+		s.CallsMeson = s.CallsMeson || meson().MatchString(text)
+		for _, dir := range s.found(entered(), text) {
 			s.enter(dir)
 		}
-		for _, match := range programs.FindAllStringSubmatch(text, -1) {
+		for _, match := range programs().FindAllStringSubmatch(text, -1) {
 			if name := match[1]; strings.Contains(name, "/") {
 				s.readScripts(slices.DeleteFunc(s.places(name), isNotExecutable))
 			}
 		}
-		s.readScripts(s.found(interpreted, text))
+		s.readScripts(s.found(interpreted(), text))
 		if s.Builds {
-			s.readScripts(slices.Concat(s.found(makefileFlag, text), s.places("Makefile")))
+			s.readScripts(slices.Concat(s.found(makefileFlag(), text), s.places("Makefile")))
 		}
 	}
 	return s
 }
 
 // MayCompare reports whether a script may ask which of two files is newer, other than to copy one to its own name.
-func MayCompare(file string) bool { return compares.MatchString(textOf(file)) }
+func MayCompare(file string) bool { return compares().MatchString(textOf(file)) }
 
 // These two ask for no size, which a workspace step would then depend on.
 
@@ -169,7 +170,7 @@ func textOf(name string) string {
 	} else if bytes.IndexByte(data, 0) >= 0 {
 		return ""
 	}
-	return comments.ReplaceAllString(strings.ReplaceAll(string(data), "\\\n", " "), "")
+	return comments().ReplaceAllString(strings.ReplaceAll(string(data), "\\\n", " "), "")
 }
 
 // unpickled returns the short strings of a command that Meson has pickled, with a line for each list.

@@ -14,12 +14,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 var (
-	ctestCommand = regexp.MustCompile(`(?m)^CMAKE_CTEST_COMMAND:INTERNAL=(.+)$`)
-	lastHook     = regexp.MustCompile(`POST_TEST|(?i:include)\s*\(`)
-	multiConfig  = regexp.MustCompile(`(?m)^CMAKE_GENERATOR:INTERNAL=Ninja Multi-Config$`)
+	ctestCommand = lazy.Regexp(`(?m)^CMAKE_CTEST_COMMAND:INTERNAL=(.+)$`)
+	lastHook     = lazy.Regexp(`POST_TEST|(?i:include)\s*\(`)
+	multiConfig  = lazy.Regexp(`(?m)^CMAKE_GENERATOR:INTERNAL=Ninja Multi-Config$`)
 )
 
 // maxPattern is short enough for CTest, which compiles a pattern into at most 64 kB, with up to eight bytes for each.
@@ -29,7 +31,7 @@ const maxPattern = 8000
 // calls has the arguments of each call of ctest that the manifest's target "test" makes.
 func OfCMake(calls [][]string) (tests []Test, _ error) {
 	cache, err := os.ReadFile("CMakeCache.txt")
-	found := ctestCommand.FindSubmatch(cache)
+	found := ctestCommand().FindSubmatch(cache)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	} else if found == nil {
@@ -37,14 +39,14 @@ func OfCMake(calls [][]string) (tests []Test, _ error) {
 	}
 	ctest := string(found[1])
 	if len(calls) == 0 {
-		if _, err := os.Stat("CTestTestfile.cmake"); err == nil && multiConfig.Match(cache) {
+		if _, err := os.Stat("CTestTestfile.cmake"); err == nil && multiConfig().Match(cache) {
 			return nil, errors.New(`the manifest's target "test" does not say which of its configurations to test`)
 		}
 		return ofCTest([]string{ctest})
 	}
 	for i, arguments := range calls {
 		label := strconv.Itoa(i + 1)
-		if at := len(arguments) - 2; at >= 0 && arguments[at] == "-C" && multiConfig.Match(cache) {
+		if at := len(arguments) - 2; at >= 0 && arguments[at] == "-C" && multiConfig().Match(cache) {
 			label = arguments[at+1]
 		}
 		own, err := ofCTest(append([]string{ctest}, arguments...))
@@ -94,7 +96,7 @@ var hookFiles = []string{"CTestCustom.cmake", "CTestCustom.ctest"}
 func hasLastHook() bool {
 	return slices.ContainsFunc(hookFiles, func(name string) bool {
 		text, _ := os.ReadFile(name) // listWithoutHooks has reported any error
-		return lastHook.Match(text)
+		return lastHook().Match(text)
 	})
 }
 
@@ -119,11 +121,11 @@ func listWithoutHooks(call []string) ([]byte, error) {
 
 const logsDir = "Testing/Temporary"
 
-var logName = regexp.MustCompile(`^Testing(/Temporary(/(LastTest\w*(-\d+)?\.log|CTest\w+\.txt)(\.tmp\w*)?)?)?$`)
+var logName = lazy.Regexp(`^Testing(/Temporary(/(LastTest\w*(-\d+)?\.log|CTest\w+\.txt)(\.tmp\w*)?)?)?$`)
 
 // IsLog reports whether a path from the build directory is one of CTest's logs, or a directory that it makes for them.
 // Projects keep files of their own there too.
-func IsLog(path string) bool { return logName.MatchString(path) }
+func IsLog(path string) bool { return logName().MatchString(path) }
 
 // list leaves no log, since that holds the clock.
 func list(call []string) (listing ctestListing, _ error) {

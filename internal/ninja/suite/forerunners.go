@@ -5,19 +5,20 @@ package suite
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // maxForerunners keeps a word that many tests share from holding up a plain failure.
 const maxForerunners = 16
 
-var pathWord = regexp.MustCompile(`[^\s'"=<>|&;(),:]+`)
+var pathWord = lazy.Regexp(`[^\s'"=<>|&;(),:]+`)
 
 // absentFiles returns the paths for which a test's words may stand, and at which there is nothing.
 func (t Test) absentFiles() (files []string) {
-	for _, word := range pathWord.FindAllString(strings.Join(t.Command, " "), -1) {
+	for _, word := range pathWord().FindAllString(strings.Join(t.Command, " "), -1) {
 		file := word
 		if !filepath.IsAbs(file) {
 			file = filepath.Join(t.Dir, file)

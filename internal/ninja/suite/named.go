@@ -6,26 +6,27 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 var (
-	subdirectory = regexp.MustCompile(`(?m)^subdirs\("(.*)"\)$`)
-	inclusion    = regexp.MustCompile(`(?m)^\s*include\(`)
-	quoted       = regexp.MustCompile(`"([^"\n]+)"`)
+	subdirectory = lazy.Regexp(`(?m)^subdirs\("(.*)"\)$`)
+	inclusion    = lazy.Regexp(`(?m)^\s*include\(`)
+	quoted       = lazy.Regexp(`"([^"\n]+)"`)
 )
 
 // SkimCTest returns the paths for which words in CTest's files may stand. It reports whether those files include
 // scripts, by which projects ask their programs for tests.
 func SkimCTest(dir string) (paths []string, includes bool) {
 	text, _ := os.ReadFile(filepath.Join(dir, "CTestTestfile.cmake")) // without it there are no tests
-	for _, word := range quoted.FindAllSubmatch(text, -1) {
+	for _, word := range quoted().FindAllSubmatch(text, -1) {
 		paths = append(paths, pathsIn(dir, string(word[1]))...)
 	}
-	includes = inclusion.Match(text)
-	for _, below := range subdirectory.FindAllSubmatch(text, -1) {
+	includes = inclusion().Match(text)
+	for _, below := range subdirectory().FindAllSubmatch(text, -1) {
 		if next := pathsIn(dir, string(below[1]))[0]; next != dir {
 			more, alsoIncludes := SkimCTest(next)
 			paths, includes = append(paths, more...), includes || alsoIncludes
@@ -36,7 +37,7 @@ func SkimCTest(dir string) (paths []string, includes bool) {
 
 // pathsIn returns the absolute paths for which some words may stand, each as a whole and then in parts.
 func pathsIn(dir string, words ...string) (paths []string) {
-	for _, word := range slices.Concat(words, pathWord.FindAllString(strings.Join(words, " "), -1)) {
+	for _, word := range slices.Concat(words, pathWord().FindAllString(strings.Join(words, " "), -1)) {
 		if !filepath.IsAbs(word) {
 			word = filepath.Join(dir, word)
 		}

@@ -2,10 +2,10 @@ package translate
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/observe"
 )
@@ -16,11 +16,11 @@ const argumentBytes = 64 << 10
 const shell = "/bin/sh"
 
 // plainPath matches the paths that compilers, depfiles and sed all leave as they are, but for spaces.
-var plainPath = regexp.MustCompile(`^[A-Za-z0-9/._+ -]*$`)
+var plainPath = lazy.Regexp(`^[A-Za-z0-9/._+ -]*$`)
 
 // CanMove reports whether results may be shared with checkouts at other paths at all.
 func (t *Translator) CanMove() bool {
-	return plainPath.MatchString(strings.Join(t.Workspace.Spellings().Texts(), ""))
+	return plainPath().MatchString(strings.Join(t.Workspace.Spellings().Texts(), ""))
 }
 
 // Utilities are the programs that steps may run around their commands.

@@ -3,22 +3,22 @@ package view
 import (
 	"errors"
 	"path/filepath"
-	"regexp"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // ownSettings matches what the view's namespaces for the network and IPC change in /proc.
-var ownSettings = regexp.MustCompile(`^/proc/(net|sysvipc|sys/(net|fs/mqueue|kernel/(msg|sem|shm)\w*))(/|$)`)
+var ownSettings = lazy.Regexp(`^/proc/(net|sysvipc|sys/(net|fs/mqueue|kernel/(msg|sem|shm)\w*))(/|$)`)
 
 // keepersName matches the files by which a search among all processes asks what the first one is. CMake reads only
 // "stat", to find its own children.
-var keepersName = regexp.MustCompile(`^/proc/1/(status|cmdline|comm|exe)$`)
+var keepersName = lazy.Regexp(`^/proc/1/(status|cmdline|comm|exe)$`)
 
 // A processSearch follows a command's accesses. It is true once that has listed the processes.
 type processSearch bool
@@ -26,7 +26,7 @@ type processSearch bool
 func (listed *processSearch) obstacleIn(access tracer.Access) string {
 	if access.Kind == tracer.List && filepath.Clean(access.Path) == "/proc" {
 		*listed = true
-	} else if bool(*listed) && keepersName.MatchString(access.Path) {
+	} else if bool(*listed) && keepersName().MatchString(access.Path) {
 		return "it looks for other processes"
 	}
 	return ""
@@ -44,7 +44,7 @@ func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) s
 	}
 	if use != tracer.Read && (step.Within(access.Path, "/proc/sys") || step.Within(access.Path, "/sys")) {
 		return "it changes the setting " + access.Path
-	} else if ownSettings.MatchString(access.Path) {
+	} else if ownSettings().MatchString(access.Path) {
 		return "it reads " + access.Path + ", of which a view has its own"
 	}
 	var file unix.Stat_t
@@ -101,7 +101,7 @@ func obstacleInProgram(program string) string {
 }
 
 // gitObject matches a file below the objects of a repository, and in that their directory.
-var gitObject = regexp.MustCompile(`^(.*/objects)/([0-9a-f]{2}|pack|info(/commit-graphs)?)/[^/]+$`)
+var gitObject = lazy.Regexp(`^(.*/objects)/([0-9a-f]{2}|pack|info(/commit-graphs)?)/[^/]+$`)
 
 // refusalOf has "git clone" copy the objects of a local repository, as it does from another disk. A hard link gives an
 // old file another inode in an overlay, which git takes for an attack.
@@ -109,8 +109,8 @@ func refusalOf(access tracer.Access) unix.Errno {
 	if access.Kind != tracer.HardLink {
 		return 0
 	}
-	from, to := gitObject.FindStringSubmatch(filepath.Clean(access.Path)),
-		gitObject.FindStringSubmatch(filepath.Clean(access.Other))
+	from, to := gitObject().FindStringSubmatch(filepath.Clean(access.Path)),
+		gitObject().FindStringSubmatch(filepath.Clean(access.Other))
 	if from != nil && to != nil && from[1] != to[1] && unix.Access(from[1]+"/../HEAD", unix.F_OK) == nil {
 		return unix.EXDEV
 	}

@@ -6,10 +6,10 @@ import (
 	"math/big"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/project"
 	"github.com/quarrylabs/quarry/internal/project/goal"
@@ -108,7 +108,7 @@ func without(a, b *big.Int) *big.Int { return new(big.Int).AndNot(a, b) }
 func meet(a, b *big.Int) bool        { return new(big.Int).And(a, b).Sign() != 0 }
 
 // unbidden matches what CTest, the dynamic loader and Python look for in any test.
-var unbidden = regexp.MustCompile(`/(Testing(/Temporary(/.*)?|/TAG)?|lib[^/]*\.so(\.\d+)+|` +
+var unbidden = lazy.Regexp(`/(Testing(/Temporary(/.*)?|/TAG)?|lib[^/]*\.so(\.\d+)+|` +
 	`(glibc-hwcaps|tls|haswell|xeon_phi|avx512_1|x86_64|__pycache__)(/.*)?)$`)
 
 // A miss is what a test has looked for, and was not given.
@@ -151,13 +151,13 @@ func (g *graph) missed(looks offline.Looks, names []string, given *big.Int) (m m
 		for _, edge := range g.fillers[string(dir)] {
 			note(edge)
 		}
-		if step.Within(string(dir), g.BuildDir) && !unbidden.MatchString(string(dir)) {
+		if step.Within(string(dir), g.BuildDir) && !unbidden().MatchString(string(dir)) {
 			others = append(others, string(dir))
 		}
 	}
 	for _, absent := range looks.Absent {
 		name := string(absent)
-		if !step.Within(name, g.BuildDir) && !step.Within(name, project.Sources) || unbidden.MatchString(name) ||
+		if !step.Within(name, g.BuildDir) && !step.Within(name, project.Sources) || unbidden().MatchString(name) ||
 			searched[path.Base(name)] || strings.HasSuffix(name, ".so") && found[path.Base(name)] {
 			continue
 		}

@@ -2,11 +2,11 @@ package seal
 
 import (
 	"math"
-	"regexp"
 	"runtime"
 	"strings"
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -26,9 +26,7 @@ const (
 const endless place = math.MaxInt32
 
 // stepStart matches the end of one step and the beginning of the next, and captures that one's name.
-var stepStart = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`\}\s*,\s*("[^"]+")\s*:\s*\{\s*"(?:` + strings.Join(stepFields, "|") + `)"`)
-})
+var stepStart = lazy.Regexp(`\}\s*,\s*("[^"]+")\s*:\s*\{\s*"(?:` + strings.Join(stepFields, "|") + `)"`)
 
 func sharesFor(bytes int) int {
 	return max(1, min(bytes/minShareBytes, runtime.GOMAXPROCS(0), maxShares))
