@@ -68,7 +68,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Builders that are taken away](spot-builders.md) | Announced losses do not count, and halving parts lost steps. |
 | [Stragglers and backups](stragglers.md) | Runs are compared with their likes, and doubt goes against a backup. |
 | [Comparing builders with each other](comparing-builders.md) | A straggler is far slower than the median builder, so overload neither makes nor hides one. |
-| [Critical steps avoid crowded hosts](crowded-hosts.md) | Stolen processor time and stalls are one more term of placement's estimate. |
+| [Critical steps avoid crowded hosts](crowded-hosts.md) | Stolen processor time, full processors and stalls are one more term of placement's estimate. |
 | [The last steps of a herd](herds.md) | Builds share bookings, and a bulky step gets a core of its own. |
 | [Kubernetes](kubernetes.md) | Plain manifests, checked against an API server only. |
 | [Placing steps by memory](memory-for-steps.md) | Declared memory is a need, and learnt memory a guess. |

@@ -12,7 +12,7 @@ What it had forgotten was the sample, with the generator's [habit](habits.md). W
 
 In a test of the dispatcher alone, all of 30 leases after a new epoch lacked the sample. The same test showed that this also happened without any fault, each hour, when the sample expired.
 
-One builders' machine whose meter we read went from 47% busy to 79% in those seconds. Sound builders were rested 22 times in that Day, all within 6 s of the replacement. Their runs were probably late indeed, beside those fetches. An adopted run cannot seem late by mistake, since it is judged only by its builder's own reports.
+In those seconds, the median builders' machine went from wanting 52% of its time to 80%. Sound builders were rested 22 times in that Day, all within 6 s of the replacement. Their runs were probably late indeed, beside those fetches. An adopted run cannot seem late by mistake, since it is judged only by its builder's own reports. With stand-ins, which use no processors, a failover with 245 steps running rested none.
 
 ## Options
 

@@ -14,6 +14,16 @@ func (f *farm) busyBuilder() *builder {
 	return f.builders[slices.IndexFunc(f.builders, func(b *builder) bool { return len(b.running) > 0 })]
 }
 
+// keepBusy has all builders' processors usually busy, and then those of one more so for some time.
+func (f *farm) keepBusy(one *builder, usual, more float32, duration time.Duration) {
+	for _, b := range f.builders {
+		b.state.Busy = usual
+	}
+	f.pass(time.Minute)
+	one.state.Busy = more
+	f.pass(duration)
+}
+
 // A step returns to its last builder, unless that has come to drag.
 func TestACriticalStepLeavesABuilderThatDrags(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -33,6 +43,24 @@ func TestACriticalStepLeavesABuilderThatDrags(t *testing.T) {
 					b.state.Stolen = 0.2
 				}
 			}
+		}, false},
+		"a machine that stays full": {func(f *farm, b *builder) { f.keepBusy(b, 0.5, 0.9, time.Minute) }, true},
+		"a burst of work":           {func(f *farm, b *builder) { f.keepBusy(b, 0.5, 1, 3*time.Second) }, false},
+		"a little more work":        {func(f *farm, b *builder) { f.keepBusy(b, 0.5, 0.65, time.Minute) }, false},
+		"all machines full":         {func(f *farm, b *builder) { f.keepBusy(b, 0.85, 0.95, time.Minute) }, false},
+		"many cores, some of them free": {func(f *farm, b *builder) {
+			b.state.Cores = 32
+			f.keepBusy(b, 0.5, 0.9, time.Minute)
+		}, false},
+		"idle again": {func(f *farm, b *builder) {
+			f.keepBusy(b, 0.5, 0.9, time.Minute)
+			b.state.Busy = 0
+		}, false},
+		"idle neighbours on the only machine": {func(f *farm, b *builder) {
+			for _, b := range f.builders {
+				b.state.Machine = 1
+			}
+			f.keepBusy(b, 0, 0.9, time.Minute)
 		}, false},
 		"a stall": {func(f *farm, b *builder) {
 			b.silent = true

@@ -1,7 +1,6 @@
 package dispatcher
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -57,8 +56,7 @@ func (ep *epoch) weighRisk(options *placement.Options, p *pool, stake, since tim
 	options.Proven = p.Work.proven
 	options.Risk = func(candidate *placement.Builder) time.Duration {
 		b := ep.Fleet.Named(candidate.Name)
-		allBusy := math.Pow(b.Busy, float64(b.Cores+1))
-		return riskOfSlowness(b, stake, since) + time.Duration(allBusy*float64(busyCost))
+		return riskOfSlowness(b, stake, since) + time.Duration(b.OddsOfWaiting(b.Busy)*float64(busyCost))
 	}
 }
 

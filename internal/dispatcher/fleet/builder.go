@@ -49,10 +49,11 @@ type Builder[B, P any] struct {
 	changed     time.Duration   // when any of its state last did
 	changedFile string          // that last unsettled its image
 	zone        string
-	executions  int64   // of its process, so a fall shows a restart
-	problem     string  // why it can take no work, or ""
-	stolen      float64 // the part of its machine's time that the host has lately withheld
-	leaving     bool    // by its own wish, for as long as its process lives
+	executions  int64    // of its process, so a fall shows a restart
+	problem     string   // why it can take no work, or ""
+	busyLately  float64  // the mean of Busy over busyMemory
+	shortage    shortage // of processors, lately
+	leaving     bool     // by its own wish, for as long as its process lives
 
 	draining    bool // by an admin's wish, until that is undone
 	health      health
@@ -228,7 +229,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.credit.restsUntil = 0
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
-	b.Busy, b.stolen = float64(state.GetBusy()), float64(state.GetStolen())
+	b.Busy, b.shortage.stolen = float64(state.GetBusy()), float64(state.GetStolen())
 	f.placer.SetMachine(&b.Builder, state.GetMachine())
 	f.noteUptime(b, time.Duration(state.GetUptime())*time.Microsecond)
 	image := wire.ToDigest(state.GetImage())

@@ -27,7 +27,7 @@ type Pool[B, P any] struct {
 
 	slowness    float64       // see stragglers.go
 	nextMeasure time.Duration // of a member's link, for another cell
-	stolen      float64       // that of its median member
+	shortage    shortage      // the median of each sign
 	overload    time.Duration // for how much longer it counts as Overloaded
 
 	staffed bool

@@ -146,8 +146,8 @@ func (p *Pool[B, P]) measure(elapsed time.Duration) {
 	for i := range p.Elsewhere {
 		all = append(all, slices.Repeat([]float64{float64(p.Elsewhere[i].Slowness) / 2}, p.Elsewhere[i].Count)...)
 	}
-	if slices.Sort(all); len(all) > 0 {
-		p.slowness = all[(len(all)-1)/2]
+	if len(all) > 0 {
+		p.slowness = median(all)
 	}
 }
 
@@ -165,7 +165,7 @@ func (p *punctuality) compare(now time.Duration, pool float64) {
 
 func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	p.measure(elapsed)
-	p.measureSteal()
+	p.measureShortage(elapsed)
 	members := p.FarmMembers()
 	for _, b := range p.Members {
 		b.punctuality.fade(f.now, elapsed)

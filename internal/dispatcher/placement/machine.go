@@ -36,10 +36,15 @@ func (p *Placer) SetMachine(b *Builder, id uint64) {
 	}
 }
 
+// HasOtherMachine reports whether some builder is not known to share b's machine.
+func (p *Placer) HasOtherMachine(b *Builder) bool {
+	return b.machine == nil || len(b.machine.builders) < p.builders
+}
+
 // neighbours counts the bulky steps that the other builders of b's machine have or expect, and those of them that fetch.
 // It gives 0 if there is no other machine, which they might send a step to.
 func (p *Placer) neighbours(b *Builder) (bulky, fetching int) {
-	if b.machine == nil || len(b.machine.builders) == p.builders {
+	if b.machine == nil || !p.HasOtherMachine(b) {
 		return 0, 0
 	}
 	for _, other := range b.machine.builders {
