@@ -29,12 +29,16 @@ const flakeOneIn = 5
 
 var errFlake = errors.New("this test is flaky, and failed by chance")
 
-// sleepOut returns when a step that began at start has lasted as long as it does on this builder.
+// sleepOut returns when a step that began at start has lasted as long as it does on this builder. It does not use
+// time.Sleep, which polls: the kernel lets a poll run late by up to 0.5% of its length, and that would count as added wait.
 func sleepOut(start time.Time, duration time.Duration) {
 	if timerSlack() == SlowSlack {
 		duration *= SlowFactor
 	}
-	time.Sleep(duration - time.Since(start))
+	for time.Since(start) < duration {
+		left := syscall.NsecToTimespec(max(duration-time.Since(start), 0).Nanoseconds())
+		_ = syscall.Nanosleep(&left, nil) // a signal ends it early
+	}
 }
 
 // hold keeps so many bytes resident, with the tool's own, until release is called.
