@@ -59,3 +59,7 @@ So the capacity is **7 builds a second, against a target of 40**. Ten schedulers
 | The cells' hosts come next. | Each loop takes 20 to 25 µs for every step of the farm, which is 140 to 170 for each of its own. Seven would be full near 35 builds a second. |
 
 The leader takes 90 to 135 µs for a step, where the target is 40. These machines are about half as fast as the one of 32 cores, and their tunnels take a part of their processors.
+
+## The question for the third runs
+
+Evaluation and the collection of garbage have become cheaper since. **What is the capacity now, with five schedulers and with ten?** It is the second runs' layout, on machines that [a Day](day-on-a-farm.md#the-question-for-the-seventh-run) has finished with.

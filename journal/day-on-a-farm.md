@@ -194,10 +194,33 @@ The median's sealing of the recipe fell from 73 to 10 ms. Little else moved, and
 | Configure staged for seconds after cells were replaced. | A host of four cells lost up to 65% of its processors, and at 113 s all four were replaced as silent. Two of the four slowest builds began at 112 and 114 s, and their configure started 6.5 and 9.7 s late. Probably the new cells did not know which builders had the sources. |
 | Links and packaging were slow on one machine. | The first builders' machine was 71% busy, where the mean was 37%, and its host took only 3%. The other two of the four slowest builds lost 7.7 and 11.4 s there, and it had three of the void runs. We first suspected a pile-up. But it ran a usual number of steps, so it was probably [a slow machine](crowded-hosts.md) that shows no stolen time. |
 
-The cluster also rested 38 sound builders as slow.
+The cluster also rested a builder as slow 38 times. Sixteen of those were on the slow machine. The other 22 were sound, and all came within 6 s of the cells' replacement.
+
+Reading the results again later, we found that **only 960 builders did the work**. Two machines had another system image, and `load` counted their slots all the same. `machine.sh await` now fails unless every builder takes work.
 
 ### What to try next
 
 - Keep what a cell knows of its builders' files through a change of its host, or have builders state it again.
 - Let placement see a slow machine that shows no stolen time.
 - Staging is still the largest part of the median, at 390 ms in all.
+
+## The question for the seventh run
+
+No Day of this release has passed its gate, and the last one's tail had two causes that have since had answers. **On all 1,000 builders, does Day run each step once, and what does it add?** Void runs, slow machines and the replacement of cells have only shown on separate machines.
+
+There is budget for one run, of at most 14 minutes on the same farm of 600 cores, which costs 10 core-hours a minute. Fewer cache nodes or drivers would save a tenth, but their peaks are already at 85%, and the hops would no longer compare.
+
+| part | seconds, from the last run |
+| --- | --- |
+| starting the machines, and copying the programs | 160 |
+| founding the cluster, and starting the builders | 60 |
+| the first build, and the checkouts | 130 |
+| the Day | 295 |
+| listing the hops, and fetching | 60 |
+
+Machines with the older kernel become drivers, so none has to be replaced. No machine is picked or dropped for its speed. A driver that fails now loses only its own builds, and a run that misses a gate still prints its hops.
+
+**The instrument has changed.** The fake tool slept with Go's `time.Sleep`, which is a poll, and the kernel lets a poll run late by 0.1% of its length, or by 0.5% at any niceness above 0. With no sandbox, a step of 20 s took 23 ms too long, and 104 ms when it was nice. The oracle charged that to Quarry. The tool now calls `nanosleep`.
+So "run, beyond" falls by perhaps 50 to 100 ms along a Day's chain, and **that is no gain of the product**. Versions that run under one driver share the tool, so they still compare.
+
+If budget is left, the same machines answer one more question: [the schedulers' capacity](capacity-of-schedulers.md#the-question-for-the-third-runs).

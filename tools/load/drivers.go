@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,12 +18,16 @@ import (
 type drivers struct {
 	size, place int
 	links       []link // the first member has one to each other; they have one to it
+	lost        error  // why links are broken
 }
 
 type link struct {
 	net.Conn
 	*json.Decoder
+	broken bool
 }
+
+func newLink(conn net.Conn) link { return link{Conn: conn, Decoder: json.NewDecoder(conn)} }
 
 // joinDrivers waits for the other drivers. The first to be counted, at place 0, listens on address.
 // They must agree on workload.
@@ -54,7 +59,7 @@ func (c *drivers) dial(ctx context.Context, address string) error {
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
-			c.links = []link{{conn, json.NewDecoder(conn)}}
+			c.links = []link{newLink(conn)}
 			return nil
 		}
 		if sleep(ctx, 100*time.Millisecond) != nil {
@@ -76,14 +81,14 @@ func (c *drivers) accept(ctx context.Context, address string) error {
 		if err != nil {
 			return errors.Join(ctx.Err(), err)
 		}
-		c.links = append(c.links, link{conn, json.NewDecoder(conn)})
+		c.links = append(c.links, newLink(conn))
 	}
 	return nil
 }
 
 func (c *drivers) close() {
-	for _, l := range c.links {
-		_ = l.Close()
+	for i := range c.links {
+		_ = c.links[i].Close()
 	}
 }
 
@@ -99,9 +104,15 @@ func (c *drivers) leave(failure error) {
 
 // exchange adds to each member's map what the others have in theirs. It returns when all have called it.
 func exchange[T any](ctx context.Context, c *drivers, known map[int]T) (map[int]T, error) {
+	known, err := gather(ctx, c, known)
+	return known, cmp.Or(err, c.lost)
+}
+
+// gather is exchange, but goes on without the members that have failed, unless the first is one.
+func gather[T any](ctx context.Context, c *drivers, known map[int]T) (map[int]T, error) {
 	defer context.AfterFunc(ctx, c.close)()
-	send := func(l link) error { return json.NewEncoder(l).Encode(known) }
-	receive := func(l link) error {
+	send := func(l *link) error { return json.NewEncoder(l).Encode(known) }
+	receive := func(l *link) error {
 		var message json.RawMessage
 		var reason string
 		if err := l.Decode(&message); err != nil {
@@ -111,18 +122,41 @@ func exchange[T any](ctx context.Context, c *drivers, known map[int]T) (map[int]
 		}
 		return json.Unmarshal(message, &known)
 	}
-	turns := []func(link) error{send, receive}
+	turns := []func(*link) error{send, receive}
 	if c.place == 0 {
-		turns = []func(link) error{receive, send}
+		turns = []func(*link) error{receive, send}
 	}
 	for _, turn := range turns {
-		for _, l := range c.links {
-			if err := turn(l); err != nil {
-				return nil, fmt.Errorf("lost a driver: %w", err)
+		for i := range c.links {
+			if l := &c.links[i]; !l.broken {
+				if err := turn(l); err != nil {
+					l.broken, c.lost = true, errors.Join(c.lost, fmt.Errorf("lost a driver: %w", err))
+				}
 			}
 		}
 	}
+	if c.place > 0 || ctx.Err() != nil {
+		return known, cmp.Or(ctx.Err(), c.lost)
+	}
 	return known, nil
+}
+
+// divide returns the results of do for 0 to count-1. Each member works out its share, and then any that is still
+// missing, so neither a member that fails nor one failed call loses a result.
+func divide[T any](ctx context.Context, c *drivers, count int, do func(int) (T, error)) (map[int]T, error) {
+	results := map[int]T{}
+	for i := c.place; i < count; i += c.size {
+		if result, err := do(i); err == nil {
+			results[i] = result
+		}
+	}
+	results, err := gather(ctx, c, results)
+	for i := 0; i < count && err == nil; i++ {
+		if _, known := results[i]; !known {
+			results[i], err = do(i)
+		}
+	}
+	return results, err
 }
 
 // meet returns when all members have called it.
@@ -149,7 +183,7 @@ type outcome struct {
 	Unfinished bool
 }
 
-// pool fills in the jobs that the other members submitted.
+// pool fills in the jobs that the other members submitted, and marks those of members that have failed.
 func (c *drivers) pool(ctx context.Context, jobs []*job) error {
 	outcomes := map[int]outcome{}
 	for i := c.place; i < len(jobs); i += c.size {
@@ -160,13 +194,13 @@ func (c *drivers) pool(ctx context.Context, jobs []*job) error {
 		}
 		outcomes[i] = o
 	}
-	outcomes, err := exchange(ctx, c, outcomes)
+	outcomes, err := gather(ctx, c, outcomes)
 	if err != nil {
 		return err
 	}
 	for i, j := range jobs {
-		o := outcomes[i]
-		j.build = o.Build
+		o, known := outcomes[i]
+		j.build, j.lost = o.Build, !known
 		j.build.Start, j.build.End, j.build.Cost = j.start.Add(o.Late), j.start.Add(o.Wait), o.Cost
 		if o.Unfinished {
 			j.err = fmt.Errorf("%w: %s", context.DeadlineExceeded, o.Error)

@@ -152,9 +152,7 @@ func (m *monorepo) judgeHardDay(ctx context.Context, engineers []*job, h *hardsh
 			small = append(small, j)
 		}
 	}
-	if err := m.explain(ctx, small); err != nil {
-		return err
-	}
+	err := m.explain(ctx, small)
 	m.printf("  engineers' added wait, but for their rerun steps:\n")
 	m.printf("    %d builds in flight at the zone's loss: %s s\n", len(struck), addedWaits(struck))
 	m.printf("    %d others with over %d new steps: %s s\n", len(large), smallBuild, addedWaits(large))
@@ -162,44 +160,46 @@ func (m *monorepo) judgeHardDay(ctx context.Context, engineers []*job, h *hardsh
 	m.printSettled(small)
 	m.printf("hard day at %g builds/s: 0 failed; engineers' added p99 %.3f s\n",
 		2*m.rate, addedWaits(small).percentile(99))
-	return nil
+	return err
 }
 
-// allowForReruns lengthens the critical paths of jobs by their steps' reruns. Each driver lists the steps of its share.
-// It passes over the builds that are well within any target as they are.
+// allowForReruns lengthens the critical paths of jobs by their steps' reruns. It passes over the builds
+// that are well within any target as they are.
 func (m *monorepo) allowForReruns(ctx context.Context, jobs []*job, losses []time.Duration) error {
 	const harmless = 500 * time.Millisecond
-	paths, planned := map[int]time.Duration{}, m.oracle.Steps()
-	for _, j := range m.drivers.share(jobs) {
-		if j.added() < harmless {
-			continue
+	paths, err := divide(ctx, m.drivers, len(jobs), func(i int) (time.Duration, error) {
+		if jobs[i].added() < harmless {
+			return jobs[i].forecast.CriticalPath, nil
 		}
-		steps, err := m.farm.observer.Steps(ctx, j.build.ID)
-		if err != nil {
-			return err
-		}
-		runs, ran := map[string]oracle.Run{}, 0
-		for _, step := range steps {
-			run := oracle.Run{Started: step.Started.Sub(j.start), Recorded: step.Recorded.Sub(j.start)}
-			if own := planned[step.Name]; own != nil && own.Flaky { // the failing builder's attempts take no time
-				run.FailedBefore = max(step.Attempts-1, 0)
-			}
-			if runs[step.Name] = run; step.How == "ran" {
-				ran++
-			}
-		}
-		if ran > j.forecast.Open {
-			return fmt.Errorf("gate missed: build %s ran %d steps, of %d that were open", j.build.ID, ran, j.forecast.Open)
-		}
-		sinceStart := make([]time.Duration, len(losses))
-		for i, loss := range losses {
-			sinceStart[i] = loss - j.due
-		}
-		paths[slices.Index(jobs, j)] = m.oracle.PathWithReruns(j.forecast, runs, sinceStart)
-	}
-	paths, err := exchange(ctx, m.drivers, paths)
+		return m.pathWithReruns(ctx, jobs[i], losses)
+	})
 	for i, path := range paths {
 		jobs[i].forecast.CriticalPath = path
 	}
 	return err
+}
+
+func (m *monorepo) pathWithReruns(ctx context.Context, j *job, losses []time.Duration) (time.Duration, error) {
+	steps, err := m.farm.observer.Steps(ctx, j.build.ID)
+	if err != nil {
+		return 0, err
+	}
+	runs, ran, planned := map[string]oracle.Run{}, 0, m.oracle.Steps()
+	for _, step := range steps {
+		run := oracle.Run{Started: step.Started.Sub(j.start), Recorded: step.Recorded.Sub(j.start)}
+		if own := planned[step.Name]; own != nil && own.Flaky { // the failing builder's attempts take no time
+			run.FailedBefore = max(step.Attempts-1, 0)
+		}
+		if runs[step.Name] = run; step.How == "ran" {
+			ran++
+		}
+	}
+	if ran > j.forecast.Open {
+		return 0, fmt.Errorf("gate missed: build %s ran %d steps, of %d that were open", j.build.ID, ran, j.forecast.Open)
+	}
+	sinceStart := make([]time.Duration, len(losses))
+	for i, loss := range losses {
+		sinceStart[i] = loss - j.due
+	}
+	return m.oracle.PathWithReruns(j.forecast, runs, sinceStart), nil
 }

@@ -3,6 +3,7 @@
 # docs/performance.md has an example.
 #
 #   start             found a cluster, start this machine's nodes, and record its meters and profiles
+#   await SECONDS     on the drivers, wait until every builder takes work, and so has the same system image
 #   load WORKLOAD...  on the drivers, run a workload together
 #   restart           start this machine's builders again with their data, for other SETTINGS, SLOW or FAILING
 #   replace SIGNAL    send this machine's builders KILL, or TERM and 30 s later KILL, and start cold ones; only once
@@ -110,7 +111,7 @@ end() {
 loopback=127.0.0.1
 [[ $HOST != 127.* ]] || loopback=$HOST # a rehearsal on one machine
 
-case ${1:?start, load, restart, replace, report or stop} in
+case ${1:?start, await, load, restart, replace, report or stop} in
 start)
 	mkdir -p "$STATE" "$RESULTS"
 	background meters record_meters
@@ -125,6 +126,22 @@ start)
 	*) exit ;;
 	esac
 	background profiles record_profiles
+	;;
+await)
+	[[ $role == driver ]] || exit 0
+	wanted=$(($(hosts builder | wc -l) * BUILDERS))
+	until
+		QUARRY_CONFIG=$STATE/client.json "$quarry" status --json >"$STATE/status.json" &&
+			jq -e "[.nodes[] | select(.role == \"builder\" and .up and .problem == null)] | length >= $wanted" \
+				"$STATE/status.json" >/dev/null
+	do
+		if ((SECONDS >= ${2:?})); then
+			echo "fewer than $wanted builders take work" >&2
+			jq -r '.nodes[] | select(.problem) | "\(.name | sub("-[0-9]+$"; "")): \(.problem)"' "$STATE/status.json" | uniq -c >&2
+			exit 1
+		fi
+		sleep 1
+	done
 	;;
 load)
 	[[ $role == driver ]] || exit 0

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -11,6 +12,7 @@ import (
 )
 
 // measure plays the round that a workload is about, with its faults, and prints what all have in common.
+// After a missed gate it returns the round too, since a costly run should still show where its time went.
 func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*round, error) {
 	r, err := m.play(ctx, jobs, checkouts, m.faults)
 	if err != nil {
@@ -27,9 +29,10 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 		err = m.gateSteps(ctx, last.build.ID, m.stepOutputs())
 	}
 	if err != nil {
-		m.printf("A GATE IS MISSED, so these figures do not count:\n")
+		err = errors.Join(err, m.drivers.lost)
+		m.printf("A GATE IS MISSED, so these figures do not count: %v\n", err)
 		m.printWaits(r)
-		return nil, err
+		return r, err
 	}
 	m.printf("%d builds in %.1f s: 0 wrong, 0 failed, 0 unfinished\n", len(jobs), r.elapsed.Seconds())
 	m.printf("  %d distinct new steps, %.1f%% of a build on average; %d executions\n",

@@ -36,6 +36,7 @@ type job struct {
 	start    time.Time // when it was due, so that a late start is added wait and hides nothing
 	build    runner.Build
 	err      error
+	lost     bool // with its driver, so nothing is known of it
 	forecast oracle.Forecast
 }
 
@@ -53,7 +54,7 @@ func (j *job) superseded() bool {
 // sighting is the job as the oracle is told of it, on a clock that began at epoch.
 func (j *job) sighting(epoch time.Time) oracle.Sighting {
 	s := oracle.Sighting{ID: j.build.ID, Commit: j.commit, Start: j.start.Sub(epoch), End: j.build.End.Sub(epoch)}
-	if j.superseded() {
+	if j.superseded() || j.lost {
 		s.End = math.MaxInt64 // its steps stay open
 	}
 	return s
@@ -62,6 +63,7 @@ func (j *job) sighting(epoch time.Time) oracle.Sighting {
 // round is a set of builds that were measured together.
 type round struct {
 	jobs               []*job
+	lost               int // other jobs, whose driver failed
 	faults             []string
 	disturbed          bool
 	speculate          bool
@@ -127,14 +129,12 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	if jobs = slices.DeleteFunc(slices.Clone(jobs), (*job).gaveUp); len(jobs) == 0 {
 		return nil, errors.New("every build was refused")
 	}
-	r.jobs = jobs
 	var clients time.Duration
 	sightings := make([]oracle.Sighting, len(jobs))
 	for i, j := range jobs {
 		sightings[i] = j.sighting(m.epoch)
 	}
 	forecasts := m.oracle.Round(sightings)
-	m.played = jobs
 	for i, j := range jobs {
 		j.forecast = forecasts[i]
 		r.needed += len(j.forecast.New)
@@ -142,10 +142,16 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		r.latest = max(r.latest, j.build.Start.Sub(j.start))
 		clients += j.build.CPU
 	}
+	r.jobs = withoutLost(jobs)
+	m.played, r.lost = r.jobs, len(jobs)-len(r.jobs)
 	if r.usage = after.since(before, clients, r.executions, len(jobs)); m.standIns {
 		r.usage = after.memory() // the window has the CPU
 	}
 	return r, nil
+}
+
+func withoutLost(jobs []*job) []*job {
+	return slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.lost })
 }
 
 // prepare gets all ready for this driver's share of the jobs, and returns what submits them and waits for them.
@@ -264,6 +270,9 @@ func (r *round) gates() error {
 	if all := slices.Concat(wrong, failed, unfinished); len(all) > 0 {
 		return fmt.Errorf("gate missed: of %d builds, %d wrong, %d failed and %d unfinished; the first:\n%w",
 			len(r.jobs), len(wrong), len(failed), len(unfinished), errors.Join(all[:min(len(all), 3)]...))
+	}
+	if r.lost > 0 {
+		return fmt.Errorf("gate missed: %d builds were lost with their driver; the other %d were right", r.lost, len(r.jobs))
 	}
 	if len(r.faults) > 0 || r.disturbed || r.speculate && r.executions > r.needed {
 		return nil

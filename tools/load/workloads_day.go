@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -134,11 +135,12 @@ func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) ([]*j
 func (m *monorepo) playBeside(ctx context.Context, jobs, others []*job) ([]*job, error) {
 	all := slices.Concat(jobs, others)
 	slices.SortStableFunc(all, byDue)
-	if _, err := m.measure(ctx, all, m.checkouts); err != nil {
+	r, err := m.measure(ctx, all, m.checkouts)
+	if r == nil {
 		return nil, err
 	}
 	var small, alone, large []*job
-	for _, j := range jobs {
+	for _, j := range withoutLost(jobs) {
 		if len(j.forecast.New) <= smallBuild {
 			small = append(small, j)
 		}
@@ -153,15 +155,13 @@ func (m *monorepo) playBeside(ctx context.Context, jobs, others []*job) ([]*job,
 		m.printf("  %d builds that waited for more steps, wait − 1.1 × max(critical path, work ÷ slots): %s s\n",
 			len(large), sampleOf(large, beyond))
 	}
-	if err := m.explain(ctx, small); err != nil {
-		return nil, err
-	}
+	err = errors.Join(err, m.explain(ctx, small))
 	m.printf("  %d builds that waited for at most %d steps, their own or others', added wait: %s s\n",
 		len(alone), smallBuild, addedWaits(alone))
 	m.printf("  %d builds with at most %d new steps, added wait: %s s; total wait: %s s\n",
 		len(small), smallBuild, addedWaits(small), totalWaits(small))
 	m.printSettled(small)
-	return small, nil
+	return small, err
 }
 
 // printSettled leaves out the builds that met a cold farm, or a slow builder that it could not yet know.
