@@ -108,7 +108,11 @@ func (r *runCommand) run(command *cobra.Command, args []string) error {
 		return usageErrorf("%s is built, but it is no program", *source.Output)
 	}
 	const variable = "LD_LIBRARY_PATH"
-	libraries := strings.Join(append(here.LibraryPath(), filepath.SplitList(os.Getenv(variable))...), ":")
+	dirs, err := here.LibraryPath()
+	if err != nil {
+		return usageErrorf("%w", err)
+	}
+	libraries := strings.Join(append(dirs, filepath.SplitList(os.Getenv(variable))...), ":")
 	if r.gdb {
 		words = []string{"gdb", "-q"}
 		for _, line := range r.project.DebuggerCommands(here) {

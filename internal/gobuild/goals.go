@@ -46,13 +46,16 @@ func IsRecipe(text []byte) bool {
 	return err == nil
 }
 
-// ForTarget returns a recipe that has an output of that name. Unless it had one, that is the program of that name.
-func ForTarget(text []byte, name string) ([]byte, error) {
+// ForTarget returns a recipe that has an output of that name. A target with a slash is a program's directory.
+// Any other is an output of the recipe, or else a program's name.
+func ForTarget(text []byte, name, target string) ([]byte, error) {
 	whole, _, err := readRecipe(text)
 	if err != nil {
 		return nil, err
 	}
-	if outputs := whole["outputs"].(object); outputs[name] == nil {
+	if outputs := whole["outputs"].(object); strings.Contains(target, "/") {
+		outputs[name] = generated + ProgramOutput(target)
+	} else if outputs[name] == nil {
 		outputs[name] = generated + name
 	}
 	return json.Marshal(whole)

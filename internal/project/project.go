@@ -120,7 +120,7 @@ func OutputName(target string) string { return strings.ReplaceAll(target, "/", "
 // ForTarget returns a recipe that offers any target, by its OutputName.
 func (p *Project) ForTarget(target string) ([]byte, error) {
 	if p.IsGo {
-		return gobuild.ForTarget(p.Text, OutputName(target))
+		return gobuild.ForTarget(p.Text, OutputName(target), target)
 	}
 	if target == goal.BuildOutput || target == goal.AllTests { // which any translation offers
 		return p.Derive(goal.Goal{}, nil, map[string]string{target: p.Offer(target)}), nil

@@ -4,16 +4,11 @@ package project
 
 import (
 	"debug/buildinfo"
-	"debug/elf"
 	"os"
-	"path"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/lazy"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 var sharedLibrary = lazy.Regexp(`\.so(\.\d+)*$`)
@@ -22,43 +17,6 @@ var sharedLibrary = lazy.Regexp(`\.so(\.\d+)*$`)
 func (c *Copy) IsProgram() bool {
 	info, err := os.Stat(c.Locate(c.File))
 	return err == nil && info.Mode().IsRegular() && info.Mode()&0o100 != 0 && !sharedLibrary().MatchString(c.File)
-}
-
-// LibraryPath returns the directories of this machine that stand for those in which the program, and the project's
-// libraries that it loads, would look for libraries in a step.
-func (c *Copy) LibraryPath() (dirs []string) {
-	var searched []string
-	for pending, seen := []string{c.File}, map[string]bool{}; len(pending) > 0; pending = pending[1:] {
-		file, err := elf.Open(c.Locate(pending[0]))
-		if err != nil { // a script, or a library that lies elsewhere
-			continue
-		}
-		runPath, _ := file.DynString(elf.DT_RUNPATH) // the loader will report any damage
-		oldPath, _ := file.DynString(elf.DT_RPATH)
-		needed, _ := file.ImportedLibraries()
-		_ = file.Close()
-		origin := strings.NewReplacer("${ORIGIN}", path.Dir(pending[0]), "$ORIGIN", path.Dir(pending[0]))
-		for dir := range strings.SplitSeq(origin.Replace(strings.Join(append(runPath, oldPath...), ":")), ":") {
-			if dir = path.Clean(dir); step.Within(dir, step.DefaultDir) && !slices.Contains(searched, dir) {
-				searched = append(searched, dir)
-			}
-		}
-		for _, dir := range searched {
-			for _, library := range needed {
-				if name := path.Join(dir, library); !seen[name] {
-					seen[name], pending = true, append(pending, name)
-				}
-			}
-		}
-	}
-	for _, dir := range searched {
-		for _, here := range []string{c.inRoot(dir), c.Locate(dir)} {
-			if _, err := os.Stat(here); err == nil && !slices.Contains(dirs, here) {
-				dirs = append(dirs, here)
-			}
-		}
-	}
-	return dirs
 }
 
 // DebuggerCommands returns what makes gdb find the sources, also the generated ones.

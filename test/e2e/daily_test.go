@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -272,4 +273,86 @@ func TestATargetsPathIsNotTakenForAnothersName(t *testing.T) {
 	w.Quarry("run", "p/build.json^d-app").Expect(t, 5)
 	w.Build("p/build.json^d/app", "-o", "out")
 	w.Shell("out/d-app")
+}
+
+func TestATargetMeansTheSameProgramToEachCommand(t *testing.T) {
+	w := suiteCase{cmake: `add_executable(tool b.c)
+		set_target_properties(tool PROPERTIES OUTPUT_NAME real)
+		add_executable(old a.c)
+		set_target_properties(old PROPERTIES OUTPUT_NAME tool RUNTIME_OUTPUT_DIRECTORY d)
+		add_test(NAME bad COMMAND tool)
+		add_test(NAME good COMMAND old)
+		set_target_properties(tool PROPERTIES VERSION 1.0)
+		add_test(NAME wrapped COMMAND env $<TARGET_FILE:tool>)`, files: names{"b.c": "int main(void) { return 5; }"}}.write(t)
+	w.Quarry("run", "p/build.json^tool").Expect(t, 5)
+	expectTests(t, w, 1, "bad:failure wrapped:failure", "p/build.json^tool")
+	expectTests(t, w, 0, "good", "p/build.json^d/tool")
+}
+
+func TestAGoProgramsPathIsNotTakenForAnothersName(t *testing.T) {
+	testkit.Need(t, "go")
+	w := onShared(t)
+	w.Write("p/go.mod", "module example.com/p\n\ngo 1.24\n")
+	codes := map[string]int{"cmd/a-server": 3, "cmd/a/server": 4, "cmd/b/server": 5}
+	for dir, code := range codes {
+		w.Write("p/"+dir+"/main.go", fmt.Sprintf("package main\n\nimport \"os\"\n\nfunc main() { os.Exit(%d) }\n", code))
+	}
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	for dir, code := range codes {
+		w.Quarry("run", "p/build.json^"+dir).Expect(t, code)
+	}
+}
+
+func TestInstallTakesHeadersFromTheWholeBuildDirectory(t *testing.T) {
+	w := suiteCase{cmake: `file(WRITE ${CMAKE_BINARY_DIR}/made.h "")
+		install(DIRECTORY ${CMAKE_BINARY_DIR}/ DESTINATION include FILES_MATCHING PATTERN made.h)`}.write(t)
+	w.Build("p/build.json^install", "-o", "out")
+	equal(t, "the files", w.Shell("cd out/install; find . -type f"), "./usr/local/include/made.h\n")
+}
+
+// withOwnLibm has a library with the name of the system's, and a program that starts its arguments.
+func withOwnLibm(t *testing.T, more string, options ...string) *harness.Workspace {
+	t.Helper()
+	return suiteCase{options: options, cmake: `add_library(own SHARED own.c)
+		set_target_properties(own PROPERTIES OUTPUT_NAME m SOVERSION 6 LIBRARY_OUTPUT_DIRECTORY lib)
+		add_compile_options(-fno-builtin)
+		add_executable(helper helper.c)
+		target_link_libraries(helper own)
+		add_executable(main main.c)
+		add_dependencies(main helper)
+		` + more, files: names{
+		"own.c":    "double ceil(double x) { return 9; }",
+		"helper.c": "double ceil(double);\nint main(void) { return ceil(1.5); }",
+		"main.c": "#include <libgen.h>\n#include <unistd.h>\n" +
+			"int main(int c, char **v) { return chdir(dirname(v[0])) || execvp(v[1], v + 1); }",
+	}}.write(t)
+}
+
+const linksSystemsLibm = "target_link_libraries(main -Wl,--no-as-needed -lm)"
+
+func TestRunGivesAHelperProgramItsOwnLibraries(t *testing.T) {
+	args := []string{"run", "p/build.json^main", "--", "./helper"}
+	t.Run("alone", func(t *testing.T) { withOwnLibm(t, "").Quarry(args...).Expect(t, 9) })
+	t.Run("beside the system's", func(t *testing.T) {
+		contains(t, "error", withOwnLibm(t, linksSystemsLibm).Quarry(args...).Expect(t, 2).Stderr, "RPATH_USE_ORIGIN")
+	})
+	t.Run("with relative run paths", func(t *testing.T) {
+		withOwnLibm(t, linksSystemsLibm, "-DCMAKE_BUILD_RPATH_USE_ORIGIN=ON").Quarry(args...).Expect(t, 9)
+	})
+}
+
+func TestRunLeavesOtherProgramsTheirLibraries(t *testing.T) {
+	check := func(t *testing.T, options ...string) {
+		w := withOwnLibm(t, "target_link_libraries(main -Wl,--no-as-needed own)", options...)
+		w.Shell("cc -fno-builtin -o other p/helper.c -lm")
+		got := w.Quarry("run", "p/build.json^main", "--", "sh", "-c", w.Path("other")+" 2>&-; echo $?")
+		if got.Stdout != "2\n" {
+			t.Errorf("a program from outside did not get the system's library: %+v", got)
+		}
+	}
+	t.Run("relative run paths", func(t *testing.T) { check(t, "-DCMAKE_BUILD_RPATH_USE_ORIGIN=ON") })
+	t.Run("absolute run paths", func(t *testing.T) {
+		testkit.KnownBug(t, "run-passes-libraries-on", "did not get the system's library")
+		check(t)
+	})
 }

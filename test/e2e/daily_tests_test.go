@@ -202,6 +202,25 @@ func TestAGoogleTestProgramIsSplitIntoShards(t *testing.T) {
 	expectTests(t, w, 1, "g (shard 1) g (shard 2) g (shard 3):failure must plain (shard 1)", "--shards", "3")
 }
 
+func TestATestThatSetsItsOwnShardIsNotSplit(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"CMake": {cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\n" +
+			"set_tests_properties(g PROPERTIES ENVIRONMENT GTEST_SHARD_INDEX=0)"},
+		"Meson": {meson: "test('g', executable('g', 'g.c'), env: {'GTEST_SHARD_INDEX': '0'})"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.files = names{"g.c": fakeGoogleTest}
+			expectTests(t, c.write(t), 1, "g:failure", "--shards", "3")
+		})
+	}
+}
+
+func TestATestThatAnEdgeAddsIsRun(t *testing.T) {
+	w := suiteCase{cmake: `add_test(NAME good COMMAND app)
+		add_custom_target(more ALL sh -c "echo 'add_test(added false)' >>CTestTestfile.cmake" VERBATIM)`}.write(t)
+	expectTests(t, w, 1, "added:failure good")
+}
+
 func TestTestsThatAProgramListsAreChosen(t *testing.T) {
 	w := suiteCase{
 		cmake: brokenCMake + "include(GoogleTest)\nadd_executable(g g.c)\n" +

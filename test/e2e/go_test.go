@@ -222,7 +222,7 @@ func TestGoIsBuiltPackageByPackage(t *testing.T) {
 			return p.Write("app/derived.json", string(text))
 		}
 		text := []byte(p.Read("app/build.json"))
-		p.Build(derive(gobuild.ForTarget(text, "a-twin"))+"^a-twin", "-o", "out")
+		p.Build(derive(gobuild.ForTarget(text, "a-twin", "a-twin"))+"^a-twin", "-o", "out")
 		p.do("go build -trimpath -buildvcs=false -o ../reference ./a/twin; cmp ../reference ../out/a-twin")
 
 		const textTests, nativeTests = "example.test/app/text", "example.test/app/native"

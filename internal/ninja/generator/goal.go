@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
@@ -22,8 +21,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// installedDir is the DESTDIR of an installation, in the build directory.
-const installedDir = "quarry-installed"
+// installedDir is the DESTDIR of an installation. A project may install all of its build directory, so it lies outside.
+const installedDir = step.DefaultDir + "/quarry-installed"
 
 func (x *Translation) chooseTargets() (err error) {
 	if x.goal, err = goal.Parse(os.Getenv(goal.Variable)); err != nil {
@@ -45,37 +44,45 @@ func (x *Translation) chooseTargets() (err error) {
 	return nil
 }
 
-// chooseTarget takes a path in the manifest, or else its OutputName, or else Meson's name for a target.
-func (x *Translation) chooseTarget(name string) error {
-	found, names := map[*manifest.Node]bool{}, []string{}
-	for _, node := range x.Graph.Nodes {
-		if node.Producer == nil {
-			continue
-		} else if names = append(names, translate.OutputName(node.Path)); translate.OutputName(node.Path) == name {
-			found[node] = true
-		}
-	}
-	if node := x.Graph.Node(name); node != nil && node.Producer != nil {
-		found = map[*manifest.Node]bool{node: true}
-	} else if len(found) == 0 {
-		for _, file := range suite.MesonTargetFiles(x.Dir, name) {
+// targetsByName returns what each name may mean. A path in the manifest goes before an OutputName, and that before
+// Meson's name for a target.
+func (x *Translation) targetsByName() map[string][]*manifest.Node {
+	meanings, flattened := map[string][]*manifest.Node{}, map[string][]*manifest.Node{}
+	for name, files := range suite.MesonTargetFiles(x.Dir) {
+		for _, file := range files {
 			relative, _ := filepath.Rel(x.Dir, file) // both are absolute
-			found[x.Graph.Nodes[relative]] = true
+			if node := x.Graph.Nodes[relative]; node != nil && !slices.Contains(meanings[name], node) {
+				meanings[name] = append(meanings[name], node)
+			}
 		}
-		delete(found, nil)
 	}
-	x.targets = slices.SortedFunc(maps.Keys(found), func(a, b *manifest.Node) int {
+	for _, node := range x.Graph.Nodes {
+		if name := translate.OutputName(node.Path); node.Producer != nil {
+			flattened[name] = append(flattened[name], node)
+		}
+	}
+	maps.Copy(meanings, flattened)
+	for _, node := range x.Graph.Nodes {
+		if node.Producer != nil {
+			meanings[node.Path] = []*manifest.Node{node}
+		}
+	}
+	return meanings
+}
+
+func (x *Translation) chooseTarget(name string) error {
+	meanings := x.targetsByName()
+	x.targets = slices.SortedFunc(slices.Values(meanings[path.Clean(name)]), func(a, b *manifest.Node) int {
 		return strings.Compare(a.Path, b.Path)
 	})
-	if slices.Sort(names); len(found) == 0 {
-		return fmt.Errorf("the project has no target %q%s", name, recipe.Suggest(name, names))
-	} else if len(found) > 1 {
+	if len(x.targets) == 0 {
+		return fmt.Errorf("the project has no target %q%s", name, recipe.Suggest(name, slices.Sorted(maps.Keys(meanings))))
+	} else if len(x.targets) > 1 {
 		return fmt.Errorf("%q could mean %s or %s", name, x.targets[0].Path, x.targets[1].Path)
 	}
 	if x.installs() {
-		stage := command.Join(path.Join(x.Dir, installedDir))
 		edge := manifest.Files(x.targets)[0].Producer
-		x.commands[edge.ID] = fmt.Sprintf("export DESTDIR=%s && mkdir %[1]s && %s", stage, edge.Command())
+		x.commands[edge.ID] = fmt.Sprintf("export DESTDIR=%s && mkdir %[1]s && %s", installedDir, edge.Command())
 	}
 	return nil
 }
@@ -116,22 +123,22 @@ func (x *Translation) followsBroken(ancestors map[*unit]bool) bool {
 	return false
 }
 
-// targetFile returns the one file for which the goal stands, or nil. A target that only runs commands has a name that
+// targetFile returns the one file for which a target stands, or nil. A target that only runs commands has a name that
 // no command makes.
-func (x *Translation) targetFile() *manifest.Node {
-	files := manifest.Files(x.targets)
-	if edge := x.targets[0].Producer; edge.Phony && len(edge.Inputs) == 1 {
+func (x *Translation) targetFile(target *manifest.Node) *manifest.Node {
+	files := manifest.Files([]*manifest.Node{target})
+	if edge := target.Producer; edge.Phony && len(edge.Inputs) == 1 {
 		// It may have other targets as inputs that only order it.
 		files = manifest.Files(edge.Inputs)
 	}
-	if len(files) != 1 || files[0].Producer == nil || x.targets[0].Path == "all" ||
+	if len(files) != 1 || files[0].Producer == nil || target.Path == "all" ||
 		files[0].Producer.Rule == "CLEAN" || files[0].Producer.Rule == "HELP" {
 		return nil
 	} else if dir, name := path.Split(files[0].Path); path.Base(dir) == "CMakeFiles" ||
 		strings.HasPrefix(name, "meson-internal__") {
 		return nil
 	}
-	return x.versioned(files[0])
+	return files[0]
 }
 
 // describeGoal completes a build, and returns a function that writes the answer once the recipe is made.
@@ -166,8 +173,9 @@ func (x *Translation) layout(b *translate.Build) goal.Layout {
 	if x.goal.Kind != goal.Target {
 		return layout
 	} else if x.installs() {
-		result.Path = path.Join(x.Dir, installedDir)
-	} else if node := x.targetFile(); node != nil {
+		result.Path = installedDir
+	} else if node := x.targetFile(x.targets[0]); node != nil {
+		node = x.versioned(node)
 		layout.File = x.locate(node.Path)
 		result.Path, result.Exists = layout.File, x.exists(node.Path)
 		result.Maker = x.steps[x.unitOf[x.targets[0].Producer].index]
@@ -186,7 +194,14 @@ func (x *Translation) unitFiles(u *unit) (files []string) {
 }
 
 func (x *Translation) graph() *goal.Graph {
-	g := &goal.Graph{AsksPrograms: x.asksPrograms, BuildDir: x.Dir}
+	g := &goal.Graph{AsksPrograms: x.asksPrograms, BuildDir: x.Dir, Programs: map[string][]string{}}
+	for name, targets := range x.targetsByName() {
+		if target := targets[0]; len(targets) == 1 && target.Producer != nil && !isNoProgram(target) {
+			if node := x.targetFile(target); node != nil {
+				g.Programs[name] = []string{x.locate(x.versioned(node).Path), x.locate(node.Path)}
+			}
+		}
+	}
 	for _, edge := range x.plan.Edges {
 		g.Edges = append(g.Edges, goal.Edge{Name: edge.Name, Needs: edge.Needs, Custom: !edge.Phony && !edge.Plain})
 	}
@@ -196,4 +211,9 @@ func (x *Translation) graph() *goal.Graph {
 		edge.Lists = !u.together && listsTests(u.edges[0])
 	}
 	return g
+}
+
+// isNoProgram keeps the bulk of a manifest out of a Graph.
+func isNoProgram(target *manifest.Node) bool {
+	return path.Ext(target.Path) == ".o" || strings.HasPrefix(target.Path, "cmake_object_order_depends_")
 }

@@ -183,6 +183,9 @@ func ofCTest(whole []string) ([]Test, error) {
 		words := slices.Clone(listed.Command)
 		test.Declared = listed.Name
 		for _, property := range listed.Properties {
+			if strings.HasPrefix(property.Name, "ENVIRONMENT") && strings.Contains(fmt.Sprint(property.Value), "_SHARD") {
+				test.IsJudgedWhole = true
+			}
 			switch property.Name {
 			case "DISABLED":
 				disabled = property.Value == true

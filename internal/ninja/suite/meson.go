@@ -37,7 +37,7 @@ func OfMeson(dir string) (tests []Test, _ error) {
 			Name, Dir        string
 			Command, Depends []string
 			Record           []byte
-			ShouldFail       bool
+			IsJudgedWhole    bool
 		}
 	}
 	text, err := os.ReadFile(filepath.Join(dir, MesonListing))
@@ -61,7 +61,7 @@ func OfMeson(dir string) (tests []Test, _ error) {
 			name = fmt.Sprintf("%s (%d)", test.Name, n)
 		}
 		taken[name], tests = true, append(tests, Test{
-			Names: names, Declared: test.Name, IsJudgedWhole: test.ShouldFail,
+			Names: names, Declared: test.Name, IsJudgedWhole: test.IsJudgedWhole,
 			Name: name, Command: test.Command, Dir: test.Dir, Meson: &MesonTest{split.Program, test.Record, split.Setup},
 		})
 	}

@@ -4,6 +4,7 @@ package suite
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,21 +59,19 @@ func mesonTargets(dir string) (targets []mesonTarget) {
 	return targets
 }
 
-// MesonTargetFiles returns the first file of each target that has a name in meson.build. A program goes before its
+// MesonTargetFiles returns the first file of each target, by its name in meson.build. A program goes before its
 // library, with which it often shares that.
-func MesonTargetFiles(dir, name string) []string {
-	var programs, others []string
+func MesonTargetFiles(dir string) map[string][]string {
+	programs, files := map[string][]string{}, map[string][]string{}
 	for _, target := range mesonTargets(dir) {
-		if target.Name != name || len(target.Filename) == 0 {
+		if len(target.Filename) == 0 {
 			continue
 		} else if target.Type == "executable" {
-			programs = append(programs, target.Filename[0])
+			programs[target.Name] = append(programs[target.Name], target.Filename[0])
 		} else {
-			others = append(others, target.Filename[0])
+			files[target.Name] = append(files[target.Name], target.Filename[0])
 		}
 	}
-	if programs != nil {
-		return programs
-	}
-	return others
+	maps.Copy(files, programs)
+	return files
 }

@@ -90,9 +90,10 @@ def describe(test):
     fields = test.state
     depends, fields['depends'] = sorted(fields['depends']), []  # they are built, and come in any order
     fields['workdir'] = fields['workdir'] or directory
+    record = dumps([test])
+    is_whole = fields.get('should_fail') or fields.get('expected_fail') or b'_SHARD' in record
     return dict(Name=fields['name'], Command=fields['fname'] + fields['cmd_args'], Dir=fields['workdir'],
-                Depends=depends, ShouldFail=bool(fields.get('should_fail') or fields.get('expected_fail')),
-                Record=base64.b64encode(dumps([test])).decode())
+                Depends=depends, IsJudgedWhole=bool(is_whole), Record=base64.b64encode(record).decode())
 
 
 directory = sys.argv[1]

@@ -18,7 +18,7 @@ type Test struct {
 	Declared string `json:",omitempty"`
 	// Follows has the tests that run before it only for their order, and whose failures are their own.
 	Follows []string `json:",omitempty"`
-	// IsJudgedWhole says that its verdict is not the sum of its parts, as when it must fail.
+	// IsJudgedWhole says that its verdict is not the sum of its parts, as when it must fail or sets its own shard.
 	IsJudgedWhole bool `json:",omitempty"`
 	// CTest has the call of ctest that runs the test, with those that it depends on. Only Whole gives it several.
 	CTest [][]string `json:",omitempty"`

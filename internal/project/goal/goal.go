@@ -73,6 +73,8 @@ type Graph struct {
 	// AsksPrograms says that the tests can be listed only once the project is built.
 	AsksPrograms bool
 	BuildDir     string
+	// Programs has the files for which each name of a target stands: the program, and any link to it. They are absolute.
+	Programs map[string][]string
 	// Listing is the offline.Listing that all steps of the tests start from.
 	Listing json.RawMessage
 }

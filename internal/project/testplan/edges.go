@@ -5,7 +5,6 @@ package testplan
 import (
 	"math/big"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -60,17 +59,6 @@ func (g *graph) makers(files []string) *big.Int {
 		}
 	}
 	return set
-}
-
-// filesCalled returns the outputs for which the name of a target may stand.
-func (g *graph) filesCalled(target string) (files []string) {
-	for file := range g.maker {
-		relative, _ := filepath.Rel(g.BuildDir, file) // both are absolute
-		if relative == target || path.Base(file) == target || project.OutputName(relative) == target {
-			files = append(files, file)
-		}
-	}
-	return files
 }
 
 // withNeeds returns some edges and all that they need.

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/big"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -105,7 +106,7 @@ func (p *Plan) Next() (*Round, error) {
 	case p.choice.Target != "" && len(p.targetFiles) == 0:
 		return nil, fmt.Errorf("the project builds no program %q", p.choice.Target)
 	case p.names == nil:
-		given := p.graph.withNeeds(without(p.toList(), p.graph.blocked(p.broken, true)))
+		given := p.graph.withNeeds(without(union(p.toList(), p.changers()), p.graph.blocked(p.broken, true)))
 		return &Round{Recipe: p.newWriter().listRecipe(offline.Alone{Given: given, Pretends: !p.graph.AsksPrograms})}, nil
 	}
 	return p.nextTests(), nil
@@ -157,9 +158,12 @@ func (p *Plan) wanted(t *test) *big.Int {
 	if t.mayWant {
 		return union(edges, p.graph.custom)
 	}
-	// Unlike a compile or a link, a custom edge can change any file that is there, which no look would show.
-	return union(edges, without(p.graph.custom, p.graph.listing))
+	return union(edges, p.changers())
 }
+
+// changers returns the custom edges. Unlike a compile or a link, those can change any file that is there, even the list
+// of tests, and no look would show that.
+func (p *Plan) changers() *big.Int { return without(p.graph.custom, p.graph.listing) }
 
 func (p *Plan) nextTests() *Round {
 	round, blocked := &Round{RunsTests: true}, p.graph.blocked(p.broken, true)
@@ -217,7 +221,7 @@ func (p *Plan) Take(o Outcome) (void []string, err error) {
 		if p.stuck = o.Answer == nil; !p.stuck {
 			err = json.Unmarshal(o.Answer, &g)
 			p.graph = newGraph(g)
-			p.targetFiles = p.graph.filesCalled(p.choice.Target)
+			p.targetFiles = p.graph.Programs[path.Clean(p.choice.Target)]
 		}
 		return nil, err
 	}
