@@ -23,3 +23,24 @@ It does so only for inputs of over 8 MiB whose files average 64 KiB, which tells
 So it costs a tenth more in all, and a hint that no step follows wastes a millisecond for each megabyte. In the next Day on 1,000 builders, at `d33bf127`, packaging lost 0.04 s beyond its duration around the median build. Other changes went in with it, so what it gains there by itself is unmeasured.
 
 **Tests.** `TestAStepFindsInTheKernelWhatWasReadAheadForIt` and `TestAViewThatWasBeingReadAheadShowsTheNextTree`.
+
+## Before every link
+
+**The problem.** Two Days on 1,000 builders missed their gate by a few runs. In the last, four links had waited 1.1 to 1.6 s for their files, since their builders were starved, and [such a run is void](held-up-runs.md). A booking does not prevent that: the last archives come after it, and the step's own view still has to be listed.
+
+| option | verdict |
+| --- | --- |
+| Void fewer runs | No. The step could have had a time limit. |
+| Read ahead only on a builder that has lately been late | Not built. One of the four ran on a machine that was usually calm. |
+| Copy a link's inputs to its tmpfs | Not built. It takes the same two copies, shares no page with a booking, and steps could tell. |
+| Let the kernel read the packs itself (FUSE passthrough) | Not built. Each open would be a round trip, and no read would be checked. |
+| **Start the step only once the supervisor has listed and read all of its view** | Chosen. |
+
+The supervisor also looks up the outputs' names, since the overlay asks the view whether they exist. It now reads with `sendfile` to `/dev/null`, which waits for every page and copies none. Before, it waited only for the first page of each window.
+The server remembers for a minute what has been read ahead, by file and by directory. So a booked step pays only for its last inputs, and for no pass over the others.
+
+It applies to inputs of at most 4,096 entries that, without their largest file, pass 8 MiB and average 64 KiB. One large file among small ones is mostly a tool, of which little is read. Generators are left out, or they would never get [a habit](habits.md).
+
+**What it costs.** The reading takes 1.0 ms for each unread megabyte on one core, half of it for the kernel's new pages. A real linker would have spent that itself. The fake one hides it in its sleep, so Day's added wait grows. With seven builders on three busy cores, it was a median of 14 ms for a link and 18 ms for packaging, beside fetches of 26 and 31 ms.
+
+**Test.** `TestALinkNeedsNothingOfAPausedBuilder` stops the builder while a link runs.

@@ -6,6 +6,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,28 +17,35 @@ const readAheadMark = 1
 // readWindow is the furthest that the kernel reads ahead for one call.
 const readWindow = 128 << 10
 
-type readAhead struct {
-	Dir   string
-	Paths []string
+// A Reading has paths below a served directory. No link is followed on the way to any.
+type Reading struct {
+	Dirs  []string // to list
+	Files []string // to read
+	Names []string // to look up, whether they exist or not
 }
 
-// ReadAhead has the kernel cache some files of a served directory. A failure costs only time.
+type readAhead struct {
+	Dir string
+	Reading
+}
+
+// ReadAhead has the kernel cache some of a served directory, and reports whether all went well.
 // It returns only once the supervisor has left the directory, which the end of ctx hastens.
-func (s *Sandbox) ReadAhead(ctx context.Context, dir Dir, paths []string) {
+func (s *Sandbox) ReadAhead(ctx context.Context, dir Dir, reading Reading) (done bool) {
 	ours, theirs, err := newChannel()
 	if err != nil {
-		return
+		return false
 	}
 	defer release(ours)
 	err = s.control.write([]byte{readAheadMark}, []int{theirs})
-	if closeDescriptors(theirs); err != nil || ours.send(readAhead{dir.path(), paths}) != nil {
-		return
+	if closeDescriptors(theirs); err != nil || ours.send(readAhead{dir.path(), reading}) != nil {
+		return false
 	}
 	defer context.AfterFunc(ctx, ours.hangUp)()
-	_, _ = ours.receive(new(byte)) // nothing comes but the end
+	_, err = ours.receive(new(byte))
+	return err == nil
 }
 
-// readAhead asks for one window at a time, so that the reads of steps never queue behind it.
 func (s *supervisor) readAhead(socket int) {
 	builder, err := openChannel(socket)
 	if err != nil {
@@ -50,17 +58,41 @@ func (s *supervisor) readAhead(socket int) {
 	}
 	s.processors.claim(wholeShare)
 	defer s.processors.claim(-wholeShare)
-	for _, path := range r.Paths {
-		fd, err := unix.Open(r.Dir+"/"+path, unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return
-		}
-		for offset, read := int64(0), 1; read > 0 && !builder.hasHungUp(); offset += readWindow {
-			_ = unix.Fadvise(fd, offset, readWindow, unix.FADV_WILLNEED)
-			read, _ = unix.Pread(fd, make([]byte, 1), offset)
-		}
-		if closeDescriptors(fd); builder.hasHungUp() {
-			return
+	if r.perform(builder.hasHungUp) {
+		_ = builder.hand() // it may be gone
+	}
+}
+
+// perform goes on after an error, since one damaged file should not leave the others unread.
+func (r *readAhead) perform(cancelled func() bool) (done bool) {
+	top, topErr := unix.Open(r.Dir, unix.O_PATH|unix.O_CLOEXEC, 0)
+	sink, sinkErr := unix.Open("/dev/null", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	defer closeDescriptors(top, sink)
+	done = errors.Join(topErr, sinkErr) == nil
+	open := func(path string, flags uint64) (int, error) {
+		how := unix.OpenHow{Flags: flags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+		return unix.Openat2(top, path, &how)
+	}
+	drain := func(paths []string, next func(fd int) (int, error)) {
+		for _, path := range paths {
+			fd, err := open(path, unix.O_RDONLY)
+			for n := 1; n > 0 && err == nil && !cancelled(); {
+				n, err = next(fd)
+			}
+			if closeDescriptors(fd); cancelled() {
+				done = false
+				return
+			}
+			done = done && err == nil
 		}
 	}
+	entries := make([]byte, 32<<10)
+	drain(r.Dirs, func(fd int) (int, error) { return unix.Getdents(fd, entries) })
+	// This copies no byte. The kernel asks for only a window or two at a time, so steps' reads never queue behind many.
+	drain(r.Files, func(fd int) (int, error) { return unix.Sendfile(sink, fd, nil, 32*readWindow) })
+	for _, path := range r.Names {
+		fd, _ := open(path, unix.O_PATH)
+		closeDescriptors(fd)
+	}
+	return done
 }

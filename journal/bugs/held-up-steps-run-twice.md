@@ -11,6 +11,8 @@ The waits could go only with copying each step's whole system and inputs beforeh
 
 The recorded check's starved builders took 7 runs too many for 4,583 entries. Their logs had 7 void runs, each of which had been seen to wait 1.0 to 5.2 s for a file. So none was needless.
 
+**What has been closed.** On a farm, all such runs were links. Inputs like theirs are now [read before the start](../reading-ahead.md#before-every-link), which `TestALinkNeedsNothingOfAPausedBuilder` shows. What remains is a wait for the system's files, for a tree of sources, for a tracer or for the log.
+
 **Which runs.** `quarry_builder_held_up_runs_total` counts them. The log has each with its step's identity, and how long it waited for what.
 
 **Test.** `TestAStepThatOnlyWaitsForABusyBuilderRunsOnce` is marked.

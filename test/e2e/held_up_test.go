@@ -87,6 +87,34 @@ func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
 	}
 }
 
+// A link lists and reads all of its inputs, and writes beside them.
+func TestALinkNeedsNothingOfAPausedBuilder(t *testing.T) {
+	needFuse(t)
+	cluster, w := onOwn(t, small()...)
+	builder := cluster.Role("builder")[0]
+	const link = `sh -c 'cat $0/*/* >/dev/null && : >$0/1/program' `
+	for try := range 3 { // a machine that is short of memory may drop some pages, and a busy one void a run
+		dir := fmt.Sprint("libs", try)
+		for i := range 12 {
+			w.Write(fmt.Sprint(dir, "/", i, "/lib.a"), fmt.Sprint(try, i, strings.Repeat("x", 1<<20)))
+		}
+		p := newProbe(t)
+		script := "mkdir -p /tmp/libs/1; : >/tmp/libs/1/lib.a; " + link + "/tmp/libs; " + p.script(link+dir, passOver)
+		s := shell(script, inputs{dir: "./" + dir})
+		s.Outputs["program"] = dir + "/1/program"
+		id := w.Detach(w.WriteRecipe("build.json", only(s)))
+		p.before.AwaitSleep()
+		p.whilePaused(t, builder.PID)
+		equal(t, "the answer", p.answer(t, w, id), "yes\n")
+		held := heldUpFor(t, builder, w.Steps(id)[0].ID)
+		if held == 0 {
+			return
+		}
+		t.Logf("it was held up for %v", held)
+	}
+	t.Error("it ran more than once, each time")
+}
+
 // The supervisor's looks are too far apart to see such a wait.
 func TestAPausedBuilderSpoilsNoBriefTimeLimit(t *testing.T) {
 	needFuse(t)

@@ -316,6 +316,10 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 		Inputs: inputs.Root, Parents: parents, Checked: a.way.checked, Held: a.way.elsewhere,
 		Movable: a.executor.config.Guarded && a.workspace == nil, Uncached: a.way.uncached,
 		Overlay: a.workspace != nil, Copied: a.way.copied, Raised: a.way.raised, OnDisk: a.way.onDisk,
+		Skimmed: isGenerator(command),
+	}
+	for _, output := range leftBehind(command) {
+		request.Outputs = append(request.Outputs, output.Path)
 	}
 	if !a.way.stalled {
 		request.Habit = a.executor.habitIn(ctx, task.Sample)

@@ -1,20 +1,47 @@
 package staging
 
+// A step that reads a served file waits for its builder, and is void if that takes too long. So inputs that it will
+// probably read whole are brought into the kernel's cache before it starts. See journal/reading-ahead.md.
+
 import (
 	"context"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-// leastMeanBytes tells the inputs of a link or an archive, which are read whole, from a tree of sources.
-const leastMeanBytes = 64 << 10
+// These tell the inputs of a link or an archive from a tree of sources, or from a whole toolchain.
+const leastMeanBytes, mostEntriesReadAhead = 64 << 10, 4 << 10
 
-// ReadAhead follows Prefetch. It brings large inputs into the kernel's cache, where a step finds those that it has at
-// the same paths. A failure costs only time.
+// isReadWhole leaves the largest file out of account. One alone is mostly a tool, of which a step reads only a part.
+func (s *Stager) isReadWhole(inputs *trees.Tree) bool {
+	return inputs.Weight <= mostEntriesReadAhead && inputs.Bytes <= s.Sandbox.Limits().MemoryBytes &&
+		inputs.Bytes-largestFile(inputs) > max(mostCopiedBytes, inputs.Files*leastMeanBytes)
+}
+
+func largestFile(tree *trees.Tree) (bytes int64) {
+	for i, child := range tree.Children {
+		if child != nil {
+			bytes = max(bytes, largestFile(child))
+		} else {
+			bytes = max(bytes, tree.Entries[i].Size)
+		}
+	}
+	return bytes
+}
+
+// readAhead also has the kernel learn that the outputs are absent. A failure costs only time.
+func (s *Stager) readAhead(ctx context.Context, view *views.View, outputs []string) {
+	view.ReadAhead(func(dirs, files []string) bool {
+		return len(dirs)+len(files)+len(outputs) == 0 ||
+			s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, sandbox.Reading{Dirs: dirs, Files: files, Names: outputs})
+	})
+}
+
+// ReadAhead follows Prefetch. It spares a later step the wait for those inputs that it has at the same paths.
 func (s *Stager) ReadAhead(ctx context.Context, inputs *trees.Tree) {
-	if s.Views == nil || inputs.Bytes <= mostCopiedBytes || inputs.Bytes < inputs.Files*leastMeanBytes ||
-		inputs.Bytes > s.Sandbox.Limits().MemoryBytes || !s.Blobs.Fits(inputs.Files, inputs.Bytes) {
+	if s.Views == nil || !s.isReadWhole(inputs) || !s.Blobs.Fits(inputs.Files, inputs.Bytes) {
 		return
 	}
 	if s.readingAhead.Acquire(ctx, 1) != nil {
@@ -26,7 +53,7 @@ func (s *Stager) ReadAhead(ctx context.Context, inputs *trees.Tree) {
 		return
 	}
 	defer view.Release()
-	if unread := view.Unread(); len(unread) > 0 && view.Await("") == nil {
-		s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, unread)
+	if view.Await("") == nil {
+		s.readAhead(ctx, view, nil)
 	}
 }

@@ -39,7 +39,7 @@ func (s *Server) plan(t *top, tree *trees.Tree) *change {
 
 func (c *change) compare(dir *inode, tree *trees.Tree) {
 	old, relist := dir.tree, false
-	dir.tree = tree
+	dir.tree, dir.cachedUntil = tree, 0
 	for name, pair := range trees.Differences(old, tree) {
 		child := dir.children[name]
 		// A directory's attributes tell nothing, so it can stay. One notice is cheaper if most of a small one differs.

@@ -54,25 +54,6 @@ func (v *View) Habit() Habit {
 	return Habit(habit.String())
 }
 
-// Unread returns the paths of the view's files that nobody has read while the kernel knew them.
-func (v *View) Unread() (paths []string) {
-	v.server.mu.Lock()
-	defer v.server.mu.Unlock()
-	var visit func(dir string, tree *trees.Tree)
-	visit = func(dir string, tree *trees.Tree) {
-		for i, entry := range tree.Entries {
-			id := identity{dir + entry.Name, entry.Node, v.top.isRoot}
-			if below := tree.Children[i]; below != nil {
-				visit(id.path+"/", below)
-			} else if in := v.server.files[id]; entry.Kind == content.KindFile && entry.Size > 0 && (in == nil || !in.wasRead) {
-				paths = append(paths, id.path)
-			}
-		}
-	}
-	visit("", v.tree)
-	return paths
-}
-
 // Await fetches the files of a habit, and keeps them until Release. Without one that suits the tree it does so for
 // all, and only damage then makes a read wait.
 func (v *View) Await(habit Habit) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // forever is in seconds, and fits the kernel's jiffies.
@@ -28,6 +29,8 @@ type inode struct {
 	owner    Owner
 	lookups  uint64
 	wasRead  bool
+	// cachedUntil is for how long the kernel is trusted to have all of it, and all below it: see readahead.go.
+	cachedUntil waits.Instant
 
 	// Directories only.
 	tree     *trees.Tree // nil in a root: see treeOf
@@ -76,11 +79,11 @@ func (s *Server) child(dir *inode, name string, id identity, tree *trees.Tree) *
 
 func (in *inode) isDirectory() bool { return in.node.Kind == content.KindDirectory }
 
-func (in *inode) below(name string, node content.Node) identity {
-	if in.path != "" {
-		name = in.path + "/" + name
+func (id identity) below(name string, node content.Node) identity {
+	if id.path != "" {
+		name = id.path + "/" + name
 	}
-	return identity{name, node, in.isRoot}
+	return identity{name, node, id.isRoot}
 }
 
 // spareBits are the highest of an inode number, where an overlay puts the layer.
