@@ -19,8 +19,9 @@ type binary struct {
 	name      string // in the steps
 	isProgram bool
 	needs     []string
-	searches  []string // the project's directories in its run path
+	searches  []string // the directories that stand for those of its run path
 	misses    []string // those of them that its run path does not lead to here
+	prefers   []string // where it leads to, if it is a DT_RPATH, which goes before LD_LIBRARY_PATH
 }
 
 // LibraryPath returns the directories that the loader must be told of, for the target and for the helpers and plugins
@@ -29,17 +30,20 @@ func (c *Copy) LibraryPath() (dirs []string, _ error) {
 	binaries := c.binaries()
 	for _, b := range binaries {
 		for _, dir := range b.misses {
-			if _, err := os.Stat(dir); err == nil && !slices.Contains(dirs, dir) {
-				dirs = append(dirs, dir)
+			if _, err := os.Stat(dir); err != nil || slices.Contains(dirs, dir) {
+				continue
+			} else if strings.ContainsAny(dir, ":;$") { // the loader's list has no escapes
+				return nil, fmt.Errorf("libraries cannot be loaded from %s, whose path has one of : ; $", dir)
 			}
+			dirs = append(dirs, dir)
 		}
 	}
 	for _, b := range binaries {
 		for _, library := range b.needs {
-			got, own := findIn(dirs, library), findIn(b.searches, library)
+			got, own := findIn(slices.Concat(b.prefers, dirs), library), findIn(b.searches, library)
 			// A library may count on its program for what its own run path lacks.
 			if got != nil && !os.SameFile(got, own) && (own != nil || b.isProgram) {
-				return nil, fmt.Errorf("%s must not load the %s that another of the project's files needs; "+
+				return nil, fmt.Errorf("%s would load another %s here than on the cluster; "+
 					"run 'quarry init' again with -DCMAKE_BUILD_RPATH_USE_ORIGIN=ON, so that each finds its own",
 					b.name, library)
 			}
@@ -81,12 +85,18 @@ func (c *Copy) binaries() (all []binary) {
 		b.needs, _ = file.ImportedLibraries()
 		_ = file.Close()
 		for entry := range strings.SplitSeq(strings.Join(append(runPath, oldPath...), ":"), ":") {
-			dir := fromOrigin(entry, name)
+			dir, reached := fromOrigin(entry, name), fromOrigin(entry, c.Locate(name))
+			if entry == "" { // CMake's padding, which means the directory that the user is in
+				continue
+			} else if len(runPath) == 0 {
+				b.prefers = append(b.prefers, reached)
+			}
 			if !step.Within(dir, step.DefaultDir) {
+				b.searches = append(b.searches, dir)
 				continue
 			}
 			for _, here := range []string{c.inRoot(dir), c.Locate(dir)} {
-				if b.searches = append(b.searches, here); here != fromOrigin(entry, c.Locate(name)) {
+				if b.searches = append(b.searches, here); here != reached {
 					b.misses = append(b.misses, here)
 				}
 			}

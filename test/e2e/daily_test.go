@@ -336,6 +336,11 @@ func TestRunGivesAHelperProgramItsOwnLibraries(t *testing.T) {
 	t.Run("beside the system's", func(t *testing.T) {
 		contains(t, "error", withOwnLibm(t, linksSystemsLibm).Quarry(args...).Expect(t, 2).Stderr, "RPATH_USE_ORIGIN")
 	})
+	t.Run("with a run path that goes before the variable", func(t *testing.T) {
+		w := withOwnLibm(t, `target_link_options(helper PRIVATE -Wl,--disable-new-dtags)
+			set_target_properties(helper PROPERTIES BUILD_RPATH "/build/build/lib;/usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}")`)
+		contains(t, "error", w.Quarry(args...).Expect(t, 2).Stderr, "RPATH_USE_ORIGIN")
+	})
 	t.Run("with relative run paths", func(t *testing.T) {
 		withOwnLibm(t, linksSystemsLibm, "-DCMAKE_BUILD_RPATH_USE_ORIGIN=ON").Quarry(args...).Expect(t, 9)
 	})
