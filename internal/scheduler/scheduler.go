@@ -79,6 +79,7 @@ type scheduler struct {
 	finished   *mailbox[*wire.Build]      // see rehearse
 	lastLarge  atomic.Pointer[wire.Build] // for stampAhead
 	builders   builderCalls
+	callers    atomic.Uint64 // how many calls of WatchLeader there have been
 	tallies    *tallies
 	gateways   gateways
 	history    history.Table

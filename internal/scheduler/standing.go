@@ -15,12 +15,27 @@ import (
 // Each is acknowledged, so behind a narrow link it does that as seldom as any caller bears.
 const standingInterval, narrowStandingInterval = 500 * time.Millisecond, time.Second
 
+// standingTurns is how many groups a large farm's callers are told in, evenly apart. Told at one instant, thousands
+// would fill the processors and the link for tens of milliseconds, ahead of every commit, heartbeat and probe.
+// With 1,000 builders a group takes about a millisecond. See journal/recording-a-result.md.
+const standingTurns = 50
+
+// nextStanding returns the time to the next standing of the caller with a number. It is never over the interval.
+func nextStanding(caller uint64, interval time.Duration) time.Duration {
+	if !isLargeFarm() { // one wake-up serves all
+		return beat.Until(interval)
+	}
+	offset := interval / standingTurns * time.Duration(caller%standingTurns)
+	return (beat.Until(interval)+offset-1)%interval + 1
+}
+
 // WatchLeader implements wire.SchedulerServer.
 func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Scheduler_WatchLeaderServer) error {
 	if caller := rpc.Caller(stream.Context()); caller.Role == trust.RoleBuilder {
 		s.builders.add(caller.Name, request.GetRelayed(), 1)
 		defer s.builders.add(caller.Name, request.GetRelayed(), -1)
 	}
+	number := s.callers.Add(1)
 	for revision := uint64(0); ; {
 		t, changed := s.standing()
 		leader, replaced := s.ledger.Leader()
@@ -31,12 +46,12 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 		}
 		var repeat <-chan time.Time
 		if t != nil {
-			standing.Term, standing.Leading, repeat = t.number, true, beat.After(interval)
+			standing.Term, standing.Leading, repeat = t.number, true, time.After(nextStanding(number, interval))
 		} else if leader != s.config.Name {
 			standing.Leader = leader
 		}
 		if leader == "" {
-			standing.Problem, repeat = s.ledger.Problem(), beat.After(interval)
+			standing.Problem, repeat = s.ledger.Problem(), time.After(nextStanding(number, interval))
 		}
 		members, outdated := s.roster.Current()
 		if members.Revision > revision {
