@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -18,7 +19,8 @@ import (
 // A Path is a connection that can say how slow the network under it is.
 type Path struct {
 	*grpc.ClientConn
-	socket atomic.Pointer[socket]
+	socket   atomic.Pointer[socket] // of the latest connection; nil until there has been one
+	lastCall atomic.Int64           // the time.Duration that NoteCall was last given
 }
 
 // DialPath is Dial for a Path.
@@ -45,7 +47,18 @@ func dialPath(
 // plus the likely wait for a lost packet. The kernel acknowledges within 40 ms however busy a process is,
 // so load is not mistaken for a bad link.
 func (p *Path) RoundTrip() (roundTrip time.Duration) {
-	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info) })
+	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info, Forever) })
+	return roundTrip
+}
+
+// NoteCall takes the time that the latest call took, for PresentRoundTrip.
+func (p *Path) NoteCall(took time.Duration) { p.lastCall.Store(int64(took)) }
+
+// PresentRoundTrip is RoundTrip, but the kernel's part is at most what the latest call took. The kernel forgets an
+// eighth of a delay with each round trip, so on a quiet connection one stall looks like a slow link for seconds.
+func (p *Path) PresentRoundTrip() (roundTrip time.Duration) {
+	lastCall := cmp.Or(time.Duration(p.lastCall.Load()), Forever)
+	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info, lastCall) })
 	return roundTrip
 }
 
@@ -163,11 +176,12 @@ type lossMeter struct {
 	share        float64
 }
 
-func (m *lossMeter) roundTrip(info *tcpInfo) time.Duration {
+// roundTrip counts no more of the kernel's than most.
+func (m *lossMeter) roundTrip(info *tcpInfo, most time.Duration) time.Duration {
 	if sent := float64(info.Data_segs_out - m.sent); sent > 0 {
 		latest := min(float64(info.Total_retrans-m.resent)/sent, 1)
 		m.share = latest + (m.share-latest)*math.Pow(1-lossGain, sent)
 		m.sent, m.resent = info.Data_segs_out, info.Total_retrans
 	}
-	return time.Duration(info.Rtt)*time.Microsecond + time.Duration(m.share*float64(resendDelay))
+	return min(time.Duration(info.Rtt)*time.Microsecond, most) + time.Duration(m.share*float64(resendDelay))
 }

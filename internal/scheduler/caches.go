@@ -21,13 +21,13 @@ func (s *scheduler) cacheRoundTrips() (roundTrips []time.Duration) {
 	defer s.mu.Unlock()
 	for _, member := range s.roster.Members().Caches {
 		if s.caches.Report(member.Name).Answer != nil {
-			roundTrips = append(roundTrips, s.cachePaths[member.Name].RoundTrip())
+			roundTrips = append(roundTrips, s.cachePaths[member.Name].PresentRoundTrip())
 		}
 	}
 	return roundTrips
 }
 
-// pathRoundTrips is cacheRoundTrips for each node that is connected, also if its answers come too late.
+// pathRoundTrips returns the kernel's round trip to each node that is connected, also if its answers come too late.
 func (s *scheduler) pathRoundTrips() (roundTrips []time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,6 +123,7 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 			answer = nil // so its start is never recorded, and its receipts do not count
 		}
 		took := time.Since(began)
+		connection.NoteCall(took)
 		interval := next.Answered(answer, took)
 		if rpc.IsNarrow() {
 			interval = narrowPause(interval, connection.RoundTrip(), took, answer != nil)
