@@ -4,6 +4,7 @@
 package election
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -109,6 +110,7 @@ func (t *Timer) Tick(mayLead bool) {
 	case leader != 0:
 		t.attempts = 0
 		if heard := t.Group.Find(leader).Heard; now-heard > max(t.pauses.limit(t.Node.Term(), heard), t.slowLink) {
+			slog.Warn("the leader is silent", "leader", leader, "for", (now - heard).Duration())
 			t.LoseLeader(leader)
 		}
 	case now >= t.due && mayLead && t.Group.Votes():
