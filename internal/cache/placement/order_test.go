@@ -45,14 +45,37 @@ func TestOrderIsThePlainOne(t *testing.T) {
 	}
 }
 
+func TestOwnersBeginThePlainOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for trial := range 5000 {
+		nodes, zones := make([]cluster.Member, 1+random.IntN(30)), random.IntN(6)
+		for i := range nodes {
+			if nodes[i] = (cluster.Member{Name: fmt.Sprint("cache-", i), Absent: random.IntN(60) == 0}); zones > 0 {
+				nodes[i].Zone = fmt.Sprint("zone-", random.IntN(zones))
+			}
+		}
+		table, digest := New(nodes, true), content.Sum(fmt.Append(nil, trial))
+		want := plainOrder(table, nodes, digest)[:min(Owners, len(nodes))]
+		if got := table.AppendOwners([]int{-1}, digest)[1:]; !slices.Equal(got, want) {
+			t.Fatalf("of %d nodes in %d zones: got %v, want %v", len(nodes), zones, got, want)
+		}
+	}
+}
+
 func BenchmarkOrderOf24NodesInThreeZones(b *testing.B) {
 	nodes := make([]cluster.Member, 24)
 	for i := range nodes {
 		nodes[i] = cluster.Member{Name: fmt.Sprint("cache-", i), Zone: fmt.Sprint("zone-", i%3)}
 	}
 	table, order, digest := New(nodes, true), make([]int, 0, len(nodes)), content.Sum(nil)
-	for b.Loop() {
-		digest = content.Sum(digest[:])
-		table.AppendOrder(order, digest)
+	run := func(name string, find func([]int, content.Digest) []int) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				digest = content.Sum(digest[:])
+				find(order, digest)
+			}
+		})
 	}
+	run("all", table.AppendOrder)
+	run("owners", table.AppendOwners)
 }

@@ -28,6 +28,9 @@ type Table struct {
 	absent []bool // nil if none is
 	zones  []int  // for each node, the first node of its zone; nil unless all have one
 	byZone bool
+	// rivals has the sets of nodes of which one at most is an owner: the zones, or each node alone. It is nil if there
+	// are too few of those, or a node is absent.
+	rivals [][]int
 }
 
 // New returns the table of some nodes. Their failure domains are their zones if byZone, and otherwise themselves.
@@ -44,7 +47,23 @@ func New(nodes []cluster.Member, byZone bool) Table {
 			t.zones = append(t.zones, slices.IndexFunc(nodes, func(m cluster.Member) bool { return m.Zone == node.Zone }))
 		}
 	}
+	t.rivals = t.findRivals()
 	return t
+}
+
+func (t Table) findRivals() [][]int {
+	sets := make([][]int, len(t.seeds))
+	for node := range sets {
+		set := node
+		if t.zones != nil {
+			set = t.zones[node]
+		}
+		sets[set] = append(sets[set], node)
+	}
+	if sets = slices.DeleteFunc(sets, func(set []int) bool { return set == nil }); len(sets) < Owners || t.absent != nil {
+		return nil
+	}
+	return sets
 }
 
 // ID returns the number that stands for a node's name.
@@ -93,6 +112,30 @@ func (t Table) AppendOrder(out []int, digest content.Digest) []int {
 		t.interleave(out[start:])
 	}
 	return out
+}
+
+// AppendOwners appends the start of what AppendOrder does. With 24 nodes it takes a fifth of the time.
+func (t Table) AppendOwners(out []int, digest content.Digest) []int {
+	if t.rivals == nil {
+		return append(out, t.AppendOrder(make([]int, 0, usualNodes), digest)[:min(Owners, len(t.seeds))]...)
+	}
+	// The last place takes whoever is pushed out.
+	var owners [Owners + 1]int
+	var scores [Owners + 1]uint64
+	for seen, set := range t.rivals {
+		best, highest := set[0], uint64(0)
+		for _, node := range set {
+			if score := t.score(node, &digest); score > highest {
+				best, highest = node, score
+			}
+		}
+		place := min(seen, Owners)
+		for ; place > 0 && scores[place-1] < highest; place-- {
+			owners[place], scores[place] = owners[place-1], scores[place-1]
+		}
+		owners[place], scores[place] = best, highest
+	}
+	return append(out, owners[:Owners]...)
 }
 
 func (t Table) compareAbsence(a, b int) int {

@@ -94,9 +94,12 @@ type Round struct {
 	pass        uint64
 	widened     bool
 	width, need int
-	spares      int                 // how many slow nodes may give way, for each blob
-	health      []health            // by node
-	orders      []int               // for each blob, the nodes in line
+	spares      int      // how many slow nodes may give way, for each blob
+	health      []health // by node
+	refs        []content.Ref
+	owners      []int               // for each blob, the nodes that are first in line
+	lines       [][]int             // for each blob that has got past its owners, all the nodes in line
+	held        []bool              // for each blob
 	replies     []Reply             // for each blob, by node
 	idle        func(node int) bool // see AskSpare
 	rechecked   []bool              // for each blob: its noes are those of a second pass
@@ -108,8 +111,8 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 	r := &Round{
 		goal: goal, table: table, marks: make([]uint64, nodes),
 		width: placement.Owners, need: min(placement.Quorum, nodes), spares: firstSpares,
-		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
-		rechecked: make([]bool, len(refs)),
+		health: make([]health, nodes), replies: make([]Reply, len(refs)*nodes), rechecked: make([]bool, len(refs)),
+		refs: refs, owners: make([]int, 0, len(refs)*placement.Owners), held: make([]bool, len(refs)),
 	}
 	first := spread % r.need // the last owner may not have a new blob yet
 	switch goal {
@@ -122,8 +125,8 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 	}
 	askedFor := make([]int, nodes)
 	for blob := range refs {
-		r.orders = table.AppendOrder(r.orders, refs[blob].Digest)
-		order := r.orders[blob*nodes:]
+		r.owners = table.AppendOwners(r.owners, refs[blob].Digest)
+		order := r.Owners(blob)
 		order[0], order[first] = order[first], order[0]
 		// Either of the two will do, so the one that is being asked anyway saves a request.
 		if goal == Find && nodes > 1 && askedFor[order[1]] > askedFor[order[0]] {
@@ -199,7 +202,11 @@ func (r *Round) Next() []Request {
 			spares = len(r.health)
 		}
 		r.unmark() // a Find marks the domains that have given way, and the others those that hold a place
-		for _, node := range r.orders[blob*len(r.health):][:len(r.health)] {
+		for place, line := 0, r.Owners(blob); place < len(r.health); place++ {
+			if place == len(line) {
+				line = r.line(blob)
+			}
+			node := line[place]
 			if r.goal != Find && r.marked(node) {
 				continue
 			}
@@ -242,7 +249,9 @@ func (r *Round) holdsPlace(node int, reply Reply) bool {
 // Answer records a node's reply for one blob. It reports whether the round relies on that reply.
 func (r *Round) Answer(node, blob int, reply Reply) bool {
 	needed := reply == Yes && !r.Held(blob)
-	r.repliesOf(blob)[node] = reply
+	if r.repliesOf(blob)[node] = reply; needed {
+		r.held[blob] = r.hasEnoughYeses(blob)
+	}
 	return needed
 }
 
@@ -262,7 +271,7 @@ func (r *Round) Recover(node int) bool {
 // earlier in line have answered. The request must then end in neither Answer nor Fail.
 func (r *Round) Recall(request Request) bool {
 	for _, blob := range request.Blobs {
-		order, replies := r.orders[blob*len(r.health):][:len(r.health)], r.repliesOf(blob)
+		order, replies := r.line(blob), r.repliesOf(blob)
 		earlier := order[:slices.Index(order, request.Node)]
 		counts := func(node int) bool {
 			hopeful := replies[node] == Yes || replies[node] == asked && r.health[node] == prompt
@@ -323,7 +332,22 @@ func (r *Round) Doubtful() bool {
 
 // Owners returns the nodes that are first in a blob's line.
 func (r *Round) Owners(blob int) []int {
-	return r.orders[blob*len(r.health):][:min(placement.Owners, len(r.health))]
+	count := min(placement.Owners, len(r.health))
+	return r.owners[blob*count:][:count]
+}
+
+// line returns all nodes in a blob's line. The order of its owners must no longer change.
+func (r *Round) line(blob int) []int {
+	if r.lines == nil {
+		r.lines = make([][]int, r.blobs())
+	}
+	line := r.lines[blob]
+	if line == nil {
+		line = r.table.AppendOrder(nil, r.refs[blob].Digest)
+		copy(line, r.Owners(blob))
+		r.lines[blob] = line
+	}
+	return line
 }
 
 // Fail records that a request will get no answer. Its node is left alone until Retry.
@@ -342,7 +366,9 @@ func (r *Round) Retry() {
 }
 
 // Held reports whether nodes of enough domains said yes.
-func (r *Round) Held(blob int) bool {
+func (r *Round) Held(blob int) bool { return r.held[blob] }
+
+func (r *Round) hasEnoughYeses(blob int) bool {
 	first := -1
 	for node, reply := range r.repliesOf(blob) {
 		if reply != Yes {
@@ -456,7 +482,7 @@ func (r *Round) unmark()              { r.pass++ }
 func (r *Round) mark(node int)        { r.marks[r.table.Domain(node)] = r.pass }
 func (r *Round) marked(node int) bool { return r.marks[r.table.Domain(node)] == r.pass }
 
-func (r *Round) blobs() int { return len(r.replies) / len(r.health) }
+func (r *Round) blobs() int { return len(r.refs) }
 
 func (r *Round) repliesOf(blob int) []Reply {
 	return r.replies[blob*len(r.health):][:len(r.health)]
