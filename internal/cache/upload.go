@@ -203,7 +203,9 @@ func (u *upload) send(ctx context.Context) error {
 	batches := cutBatches(u.pending)
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 	// A step's few output files are nearly always new, and a node asks for a large one's bytes only if it lacks them.
-	blind := !u.thorough && (isLight(u.pending) || len(u.trees) == 0 && len(u.pending) <= blindFiles)
+	// So are the directories that an evaluator has merged, which are many and small.
+	areMerged := u.bundle.Fresh && len(u.trees) == len(u.pending) && sizeOf(u.pending) <= blindBytes
+	blind := !u.thorough && (isLight(u.pending) || len(u.trees) == 0 && len(u.pending) <= blindFiles || areMerged)
 	turns := newRamp()
 	return inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
 		if blind {

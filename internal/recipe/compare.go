@@ -32,7 +32,7 @@ func (t *Table) Compare(other *Table, same func(i, j int)) (own []content.Node) 
 	return own
 }
 
-// sameStep marks the references of plain content that it finds in both, unless shared is nil.
+// sameStep marks the references of plain content that it finds in both.
 func (t *Table) sameStep(i int, other *Table, j int, shared []bool) bool {
 	command, at := t.text(t.steps[i].command)
 	otherCommand, otherAt := other.text(other.steps[j].command)
@@ -52,7 +52,7 @@ func (t *Table) sameStep(i int, other *Table, j int, shared []bool) bool {
 		plain := t.plainContent(reference)
 		if plain != other.plainContent(otherReference) {
 			same = false
-		} else if same = same && path == otherPath; plain != "" && shared != nil {
+		} else if same = same && path == otherPath; plain != "" {
 			shared[reference] = true
 		}
 	}

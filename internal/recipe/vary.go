@@ -78,19 +78,34 @@ type users struct{ first, end int32 }
 func (t *Table) compareVariants(other *Table, same func(i, j int)) (own []content.Node) {
 	// The ranges of users that begin at each step, less those that end.
 	open := append(make([]int32, 0, 256), make([]int32, t.Len()+1)...)
+	differs := append(make([]bool, 0, 1024), make([]bool, len(t.references))...)
 	for i, at := range t.references {
 		if at == other.references[i] && int(at) < len(t.data) || t.plainContent(uint64(i)) == other.plainContent(uint64(i)) {
 			continue
 		}
-		own = append(own, content.Node{})
+		own, differs[i] = append(own, content.Node{}), true
 		t.content(at, &own[len(own)-1])
 		open[t.users[i].first]++
 		open[t.users[i].end]--
 	}
 	for i, ranges := 0, int32(0); i < t.Len(); i++ {
-		if ranges += open[i]; ranges == 0 || t.sameStep(i, other, i, nil) {
+		if ranges += open[i]; ranges == 0 || !t.takesAny(i, differs) {
 			same(i, i)
 		}
 	}
 	return own
+}
+
+// takesAny reports whether an input of step i is one of some references.
+func (t *Table) takesAny(i int, references []bool) bool {
+	_, at := t.text(t.steps[i].command)
+	count, at := t.number(at)
+	for range count {
+		var reference uint64
+		_, at = t.text(at)
+		if reference, at = t.number(at); references[reference] {
+			return true
+		}
+	}
+	return false
 }

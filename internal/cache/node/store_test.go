@@ -64,6 +64,27 @@ func TestMissingBlobsAreListedAndNotRemembered(t *testing.T) {
 	later.verify(t, client)
 }
 
+func TestManyFreshTreesGoUnaskedWhileTheyAreSmall(t *testing.T) {
+	t.Parallel()
+	client := newFarm(t, 3).client(patient)
+	for count, sentAgain := range map[int]int{200: 200, 2000: 0} {
+		bundle := &content.Bundle{Fresh: true}
+		var roots []content.Ref
+		for i := range count {
+			link := content.Entry{Name: "link", Node: content.Link(fmt.Sprintf("%0200d", count+i))}
+			blob := content.NewDirectory([]content.Entry{link}).Blob()
+			bundle.Add(blob)
+			roots = append(roots, blob.Ref)
+		}
+		for _, want := range []int{count, sentAgain} {
+			upload, err := client.Upload(t.Context(), bundle, roots)
+			if check(t, err); upload.Sent != want {
+				t.Errorf("of %d trees it sent %d, want %d", count, upload.Sent, want)
+			}
+		}
+	}
+}
+
 func TestSettledTreesAreSkipped(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, 3)

@@ -169,7 +169,7 @@ func (s Stamper) stamp(ctx context.Context, refs []content.Ref) (missing []conte
 }
 
 func (s Stamper) store(ctx context.Context, blobs ...*content.Blob) error {
-	var bundle content.Bundle
+	bundle := content.Bundle{Fresh: true}
 	bundle.Add(blobs...)
 	roots := make([]content.Ref, len(blobs))
 	for i, blob := range blobs {
