@@ -139,6 +139,9 @@ type World interface {
 type Build struct {
 	// Speculate, if set, hears of each generator with that field that is about to be wanted.
 	Speculate func(generator *step.Task, asked []recipe.Reference)
+	// RanElsewhere, if set, hears of the hits that other builds have run since this one's acceptance. It may hear of
+	// one twice or never: only Result.Ran is exact. It must not keep the slice.
+	RanElsewhere func([]step.Ran)
 
 	request Request
 	memo    *Memo
@@ -149,7 +152,8 @@ type Build struct {
 	keeper  *retain.Keeper
 	images  map[string]content.Digest // the latest that it has heard of
 
-	lookedUpAt uint64 // a ledger index from before the trace was asked about the graph's asks and searches
+	lookedUpAt  uint64 // a ledger index from before the trace was asked about the graph's asks and searches
+	ranAtAnswer int    // the length of the graph's Ran after the last answers; all beyond that are hits
 
 	checked  map[step.ID]bool        // identities that have run for a check
 	compared map[step.ID]step.ID     // the entries of other identities that reruns are under way for
@@ -448,6 +452,10 @@ func (b *Build) want(ask *graph.Ask) step.Want {
 }
 
 func (b *Build) await(ctx context.Context, stated bool) error {
+	if ran := b.graph.Ran; len(ran) > b.ranAtAnswer && b.RanElsewhere != nil && !b.request.Check {
+		b.RanElsewhere(ran[b.ranAtAnswer:])
+	}
+	defer func() { b.ranAtAnswer = len(b.graph.Ran) }()
 	news, err := b.world.Await(ctx, Progress(b.graph.Progress()), stated)
 	if err != nil {
 		return err

@@ -170,7 +170,7 @@ func (s *ShardOwner) update(b *shardBuild, update *shard.Update, stated bool) {
 		Wants: update.Wants, Upcoming: update.Upcoming, Rested: status.Rested && stated, LacksRoom: status.LacksRoom(),
 		Groups: update.Groups, Left: status.Progress.Left(),
 	})
-	if update.ListsRan {
+	if b.Recording.RanElsewhere(update.RanElsewhere); update.ListsRan {
 		b.Recording.Succeeded(update.Ran)
 	}
 	if len(update.Audits) > 0 {

@@ -46,6 +46,28 @@ func TestEventsComeAtOnceAndOnceThroughAFailover(t *testing.T) {
 	w.Quarry("build", file, "--events", "nowhere/events").Expect(t, 2)
 }
 
+func TestAStepThatAnotherBuildHasJustRunIsToldOfAtOnce(t *testing.T) {
+	w := onShared(t)
+	before, after := harness.NewGate(t), harness.NewGate(t)
+	same := "echo " + w.Salt + " >out"
+	shared := shell("cat in >out", inputs{"in": "first^out"})
+	file := w.WriteRecipe("build.json", recipe{Outputs: names{"out": "last^out"}, Steps: steps{
+		"first": shell(before.Then(same), nil), "shared": shared,
+		"last": shell(after.Then("cat in >out"), inputs{"in": "shared^out"}),
+	}})
+	build := w.Start("build", file, "--events", "events")
+	harness.Await(t, "the first event", func() bool { return eventsIn(t, w, "events") == "step_started first" })
+	w.Build(w.WriteRecipe("other.json", recipe{
+		Outputs: names{"out": "shared^out"}, Steps: steps{"first": shell(same, nil), "shared": shared},
+	}))
+	before.Open()
+	const ended = "step_ended shared ran"
+	harness.Await(t, "its end", func() bool { return strings.Contains(eventsIn(t, w, "events"), ended) })
+	after.Open()
+	build.Wait().Expect(t, 0)
+	equal(t, "its ends", strings.Count(eventsIn(t, w, "events"), ended), 1)
+}
+
 func TestAFailureIsNamedAtOnceAndASignalCancels(t *testing.T) {
 	w := onShared(t)
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT} {

@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -20,6 +21,8 @@ type feed struct {
 	waiting                step.Table[waiting]
 	events                 []Event // only appended to
 	complete               bool
+	ended                  map[uint64]bool // by the entry's index: the steps that the first so many events have ended
+	endedBy                int
 }
 
 type waiting struct{ label *step.Label }
@@ -49,6 +52,19 @@ func (r *Recording) Succeeded(ran []step.Ran) {
 	r.ran, r.succeeded = ran, true
 }
 
+// mostElsewhere bounds what waits for a Follower that has left.
+const mostElsewhere = 1 << 16
+
+// RanElsewhere takes some of the steps that Succeeded will, as the build comes to them. A build that inherits a
+// rebuild finds thousands already done, and a Follower would otherwise begin on those when the build has ended.
+func (r *Recording) RanElsewhere(ran []step.Ran) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.followed && len(r.elsewhere) < mostElsewhere {
+		r.elsewhere = append(r.elsewhere, ran...)
+	}
+}
+
 // NameOf returns the name of a step that the build waits for, or "".
 func (r *Recording) NameOf(id step.ID) string {
 	f := &r.feed
@@ -65,6 +81,8 @@ func (r *Recording) NameOf(id step.ID) string {
 func (f *feed) catchUp(r *Recording) {
 	r.mu.Lock()
 	wants, answers, starts, ran, succeeded := r.wanted, r.answered, r.started, r.ran, r.succeeded
+	elsewhere := r.elsewhere
+	r.elsewhere = nil
 	r.mu.Unlock()
 	for ; f.wants < len(wants); f.wants++ {
 		for _, label := range wants[f.wants].steps {
@@ -79,6 +97,9 @@ func (f *feed) catchUp(r *Recording) {
 			}
 		}
 	}
+	if len(elsewhere) > 0 || f.ended != nil {
+		f.addUnseen(elsewhere)
+	}
 	for ; f.starts < len(starts); f.starts++ {
 		for _, start := range starts[f.starts] {
 			if s, waits := f.waiting.Get(start.ID); waits {
@@ -88,29 +109,32 @@ func (f *feed) catchUp(r *Recording) {
 	}
 	if succeeded && !f.complete {
 		f.addUnseen(ran)
+		f.complete, f.ended = true, nil
 	}
 }
 
 // addUnseen ends the steps that have had no event, in the order in which they were recorded.
 func (f *feed) addUnseen(ran []step.Ran) {
-	seen := make(map[uint64]bool, len(ran)) // by the entry's index
-	for _, e := range f.events {
+	if f.ended == nil {
+		f.ended, f.endedBy = make(map[uint64]bool, len(ran)), 0
+	}
+	for _, e := range f.events[f.endedBy:] {
 		if e.Answer != nil && e.Answer.Entry != nil {
-			seen[e.Answer.Entry.Index] = true
+			f.ended[e.Answer.Entry.Index] = true
 		}
 	}
 	from := len(f.events)
 	for _, s := range ran {
-		if entry := s.Entry; !seen[entry.Index] {
-			seen[entry.Index] = true
-			label, answer := &step.Label{ID: entry.ID, Name: s.Name}, &step.Answer{ID: entry.ID, Entry: entry}
-			f.events = append(f.events, Event{Label: label, Answer: answer})
+		if entry := s.Entry; !f.ended[entry.Index] {
+			f.ended[entry.Index] = true
+			label := &step.Label{ID: entry.ID, Name: strings.Clone(s.Name)} // which would keep a page of the recipe
+			f.events = append(f.events, Event{Label: label, Answer: &step.Answer{ID: entry.ID, Entry: entry}})
 		}
 	}
 	slices.SortFunc(f.events[from:], func(a, b Event) int {
 		return cmp.Compare(a.Answer.Entry.Index, b.Answer.Entry.Index)
 	})
-	f.complete = true
+	f.endedBy = len(f.events)
 }
 
 // A Follower reads a Recording's events as it grows. Each look costs only what is new.
@@ -120,7 +144,12 @@ type Follower struct {
 }
 
 // Follow returns a Follower that has read nothing yet.
-func (r *Recording) Follow() *Follower { return &Follower{recording: r} }
+func (r *Recording) Follow() *Follower {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followed = true
+	return &Follower{recording: r}
+}
 
 // Next returns the events since the last call. They must not be changed. complete says that the build has
 // succeeded, and that there has now been an event for the end of every step that ran for it.

@@ -73,3 +73,23 @@ func TestASuccessEndsTheStepsThatRanUnseen(t *testing.T) {
 		t.Errorf("after the end: %v, %v", events, complete)
 	}
 }
+
+func TestAStepThatRanElsewhereEndsAtOnceAndOnlyOnce(t *testing.T) {
+	recording, wants := recordingOf(1)
+	awaited, early, late := &step.Entry{Index: 5}, &step.Entry{Index: 7}, &step.Entry{Index: 9}
+	ran := []step.Ran{{Entry: awaited}, {Name: "early", Entry: early}, {Name: "late", Entry: late}}
+	follower := recording.Follow()
+	for range 2 { // as after the build is evaluated again
+		recording.RanElsewhere(ran[1:2])
+	}
+	if events, complete := follower.Next(); len(events) != 1 || complete || events[0].Label.Name != "early" {
+		t.Fatalf("before the end: %v, %v", events, complete)
+	}
+	recording.Answered([]*step.Answer{{ID: wants[0].ID, Entry: awaited}}, time.Time{})
+	recording.RanElsewhere(ran[:2])
+	recording.Succeeded(ran)
+	events, complete := follower.Next()
+	if len(events) != 2 || !complete || events[0].Answer.Entry != awaited || events[1].Label.Name != "late" {
+		t.Errorf("after the end: %v, %v", events, complete)
+	}
+}

@@ -30,8 +30,10 @@ type Recording struct {
 	answered         []answered
 	started          [][]*step.Start
 	ran              []step.Ran
+	elsewhere        []step.Ran // see RanElsewhere; until the feed takes them
 	wants, inherited int
 	thin, succeeded  bool
+	followed         bool // it has had a Follower
 	rested           bool // the build has asked for all that it was waiting for when it came to this owner
 }
 

@@ -228,6 +228,16 @@ func (w *world) Expect(upcoming []step.Upcoming) {
 	}
 }
 
+// noteRanElsewhere causes no Update: those steps go with the next, which tells of the build's progress.
+func (e *Evaluation) noteRanElsewhere(ran []step.Ran) {
+	s, b := e.shard, e.build
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.evaluation == e && s.session != nil && b.session == s.session {
+		b.ranElsewhere = append(b.ranElsewhere, ran...)
+	}
+}
+
 // maxMovesBytes bounds the moves in one Update, and so in one fact.
 const maxMovesBytes = 4 << 20
 

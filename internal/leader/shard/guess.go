@@ -38,7 +38,7 @@ func (e *Evaluation) evaluate(ctx context.Context, w *world) (result evaluator.R
 	g, request := e.build.guess, e.request
 	if g == nil {
 		build := evaluator.NewBuild(request, e.memo, w)
-		build.Speculate = e.speculate
+		build.Speculate, build.RanElsewhere = e.speculate, e.noteRanElsewhere
 		return build.Run(ctx)
 	}
 	request.Target, request.KeepGoing, request.AuditShare, request.OutputRoutes = nil, true, 0, g.Routes()

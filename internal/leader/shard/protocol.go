@@ -119,6 +119,8 @@ type Update struct {
 	// Ran has the steps that a success counts as having run, if ListsRan is set. They are never encoded.
 	Ran      []step.Ran
 	ListsRan bool
+	// RanElsewhere has some of those before the end: see evaluator.Build. They are never encoded either.
+	RanElsewhere []step.Ran
 }
 
 // CountWants includes the members of groups.

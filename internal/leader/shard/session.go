@@ -46,6 +46,7 @@ type outbox struct {
 	unsent       []unsentWant
 	unsentGroups []*groupWant
 	upcoming     []step.Upcoming
+	ranElsewhere []step.Ran
 	moves        []*wire.RecordMove
 	movesBytes   int
 	reported     Status
@@ -149,6 +150,7 @@ func (s *Shard) nextUpdate(b *build) (update Update, bytes int64) {
 	}
 	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
 	update.Moves, bytes, b.moves, b.movesBytes = b.moves, bytes+int64(b.movesBytes), nil, 0
+	update.RanElsewhere, b.ranElsewhere = b.ranElsewhere, nil
 	update.Build, update.Status = b.handle, b.reported
 	return update, bytes
 }
