@@ -106,6 +106,7 @@ func TestABuildsLinkOpensThroughTheCompanysProxyAndInNoOtherWay(t *testing.T) {
 		t.Errorf("a build still has the link %s", link)
 	}
 	w.Quarry("cluster", "dashboard", "javascript:alert(1)").Expect(t, 2, "not a plain address")
+	w.Quarry("cluster", "dashboard", "https://quarry.example.com:99999/").Expect(t, 2, "port above")
 	w.Quarry(append([]string{"dashboard"}, flags...)...).Expect(t, 2, "can only read")
 	viewer.Quarry("dashboard", "--url", public).Expect(t, 2, "proves itself")
 	viewer.Quarry("dashboard", "--url", public, "--proxy-secret", w.Write("short", "\n")).Expect(t, 2, "one word")

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/lazy"
@@ -19,6 +21,9 @@ func ParseDashboard(text string) (*url.URL, error) {
 	address, err := url.Parse(text)
 	if err != nil || address.Hostname() == "" || !plainAddress().MatchString(text) || len(text) > maxAddressBytes {
 		return nil, fmt.Errorf("%.80q is not a plain address such as https://quarry.example.com/", text)
+	}
+	if _, err := strconv.ParseUint(cmp.Or(address.Port(), "0"), 10, 16); err != nil {
+		return nil, fmt.Errorf("%.80q has a port above 65535", text)
 	}
 	address.Host = strings.ToLower(address.Host)
 	address.Path = strings.TrimSuffix(path.Clean("/"+address.Path), "/") + "/"
