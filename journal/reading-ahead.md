@@ -39,8 +39,11 @@ So it costs a tenth more in all, and a hint that no step follows wastes a millis
 The supervisor also looks up the outputs' names, since the overlay asks the view whether they exist. It now reads with `sendfile` to `/dev/null`, which waits for every page and copies none. Before, it waited only for the first page of each window.
 The server remembers for a minute what has been read ahead, by file and by directory. So a booked step pays only for its last inputs, and for no pass over the others.
 
-It applies to inputs of at most 4,096 entries that, without their largest file, pass 8 MiB and average 64 KiB. One large file among small ones is mostly a tool, of which little is read. Generators are left out, or they would never get [a habit](habits.md).
+It applies to inputs of at most 4,096 entries that, without their largest file, pass 8 MiB and average 64 KiB. One large file among small ones is mostly a tool, of which little is read.
 
 **What it costs.** The reading takes 1.0 ms for each unread megabyte on one core, half of it for the kernel's new pages. A real linker would have spent that itself. The fake one hides it in its sleep, so Day's added wait grows. With seven builders on three busy cores, it was a median of 14 ms for a link and 18 ms for packaging, beside fetches of 26 and 31 ms.
 
-**Test.** `TestALinkNeedsNothingOfAPausedBuilder` stops the builder while a link runs.
+**Generators.** Reading all of a generator's inputs would keep it from ever getting [a habit](habits.md). So only its habit is read ahead, with the directories above those files. No configure step had been void on a farm, but one with a new view makes 4,000 round trips, where a link makes 250.
+For 800 files of 40,000, on one core, staging went from 1.6 to 4.3 ms on a builder that had run the last commit. On one that had not, 0.42 s moved from the run to staging. Day pays for that too, and I chose the gate over it.
+
+**Tests.** `TestALinkNeedsNothingOfAPausedBuilder` stops the builder while a link runs. `TestAGeneratorStartsWithItsHabitInTheKernel` takes the builder's files away at the start.

@@ -2,6 +2,8 @@ package execute
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +46,7 @@ func (h *habitual) generate(which string, lost ...string) (*Attempt, error) {
 		h.store.Delete(content.Sum([]byte(data)))
 	}
 	task.Sample, h.runs = h.sample, 0
-	attempt, err := h.Run(h.Context(), task, Hooks{Starting: func() { h.runs++ }})
+	attempt, err := h.Run(h.Context(), task, Hooks{Starting: func() { h.runs++; call(h.starting) }})
 	attempt.Release()
 	return attempt, err
 }
@@ -70,6 +72,21 @@ func TestAGeneratorWaitsOnlyForWhatItReads(t *testing.T) {
 		}
 		h.expect("other", "news", unread())
 	})
+}
+
+// With the builder's packs emptied and the store without the file, only the kernel can have its bytes.
+func TestAGeneratorStartsWithItsHabitInTheKernel(t *testing.T) {
+	h := newHabitual(t, mode(*chosenMode), nil)
+	h.starting = func() {
+		h.store.Delete(content.Sum([]byte("as ever")))
+		packs, _ := filepath.Glob(h.config.Dir + "/blobs/pack*")
+		for _, pack := range packs {
+			if err := os.Truncate(pack, 0); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	h.expect("usual", "as ever")
 }
 
 func TestAGeneratorThatLeavesItsHabitWhileTheCacheStallsRunsAgain(t *testing.T) {

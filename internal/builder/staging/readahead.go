@@ -1,7 +1,7 @@
 package staging
 
-// A step that reads a served file waits for its builder, and is void if that takes too long. So inputs that it will
-// probably read whole are brought into the kernel's cache before it starts. See journal/reading-ahead.md.
+// A step that reads a served file waits for its builder, and is void if that takes too long. So the inputs that it will
+// probably read are brought into the kernel's cache before it starts. See journal/reading-ahead.md.
 
 import (
 	"context"
@@ -32,10 +32,11 @@ func largestFile(tree *trees.Tree) (bytes int64) {
 }
 
 // readAhead also has the kernel learn that the outputs are absent. A failure costs only time.
-func (s *Stager) readAhead(ctx context.Context, view *views.View, outputs []string) {
-	view.ReadAhead(func(dirs, files []string) bool {
-		return len(dirs)+len(files)+len(outputs) == 0 ||
-			s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, sandbox.Reading{Dirs: dirs, Files: files, Names: outputs})
+func (s *Stager) readAhead(ctx context.Context, view *views.View, habit views.Habit, outputs []string) {
+	view.ReadAhead(habit, func(r views.Reading) bool {
+		r.Names = append(r.Names, outputs...)
+		return len(r.Dirs)+len(r.Files)+len(r.Names) == 0 ||
+			s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, sandbox.Reading(r))
 	})
 }
 
@@ -54,6 +55,6 @@ func (s *Stager) ReadAhead(ctx context.Context, inputs *trees.Tree) {
 	}
 	defer view.Release()
 	if view.Await("") == nil {
-		s.readAhead(ctx, view, nil)
+		s.readAhead(ctx, view, "", nil)
 	}
 }

@@ -55,7 +55,7 @@ type Request struct {
 	Parents []string    // directories to make, each after its own parent
 	Outputs []string    // the paths that the step is expected to make
 	Habit   views.Habit // of steps like this, if it is known
-	Skimmed bool        // the step is of a kind that opens few of its inputs, so none is read ahead
+	Skimmed bool        // the step is of a kind that opens few of its inputs, so only a Habit is read ahead
 	Checked bool        // damaged files are found before the run, and not by its reads
 	Held    bool        // the caller has another Stage of the same trees, and so must not wait for room
 
@@ -146,8 +146,8 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 			return err
 		}
 	}
-	if view := st.lowerView(); view != nil && !r.Skimmed && s.isReadWhole(r.Inputs) {
-		s.readAhead(st.ctx, view, r.Outputs)
+	if view := st.lowerView(); view != nil && (r.Habit != "" || !r.Skimmed && s.isReadWhole(r.Inputs)) {
+		s.readAhead(st.ctx, view, r.Habit, r.Outputs)
 	}
 	switch {
 	// Its files would have to lie in a plain directory, where other programs could change them.

@@ -29,7 +29,7 @@ type inode struct {
 	owner    Owner
 	lookups  uint64
 	wasRead  bool
-	// cachedUntil is for how long the kernel is trusted to have all of it, and all below it: see readahead.go.
+	// cachedUntil is for how long the kernel is trusted to have its bytes or its listing: see readahead.go.
 	cachedUntil waits.Instant
 
 	// Directories only.
@@ -79,11 +79,11 @@ func (s *Server) child(dir *inode, name string, id identity, tree *trees.Tree) *
 
 func (in *inode) isDirectory() bool { return in.node.Kind == content.KindDirectory }
 
-func (id identity) below(name string, node content.Node) identity {
-	if id.path != "" {
-		name = id.path + "/" + name
+func (in *inode) below(name string, node content.Node) identity {
+	if in.path != "" {
+		name = in.path + "/" + name
 	}
-	return identity{name, node, id.isRoot}
+	return identity{name, node, in.isRoot}
 }
 
 // spareBits are the highest of an inode number, where an overlay puts the layer.

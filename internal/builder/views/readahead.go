@@ -1,6 +1,10 @@
 package views
 
 import (
+	"iter"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -10,52 +14,89 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
-// cacheLife is how long the kernel is trusted to keep what has been read ahead. After that it is read again, which
-// costs little unless the kernel has dropped it.
-const cacheLife = time.Minute
+// The kernel is trusted for so long to keep what has been read ahead. After that it is read again, which costs little
+// unless the kernel has dropped it. The files of a habit last longer, since every run uses them.
+const cacheLife, habitCacheLife = time.Minute, 10 * time.Minute
 
-// ReadAhead follows Await. It calls read with the paths of the directories to list and of the files to read, after
-// which the kernel can answer for all of the view by itself. The view's own directory has the path "./".
-// read reports whether it has done all that. A file that is damaged fails it, and voids no run.
-func (v *View) ReadAhead(read func(dirs, files []string) bool) {
+// A Reading is what the kernel may lack of a view. The view's own directory has the path ".".
+type Reading struct {
+	Dirs  []string // to list
+	Files []string // to read
+	Names []string // to look up
+}
+
+// ReadAhead follows Await. It has read bring the files of a habit into the kernel, with the directories above them, or
+// all of the view if the habit is empty. read reports whether it has done so. A damaged file fails it, and voids no run.
+func (v *View) ReadAhead(habit Habit, read func(Reading) bool) {
 	defer v.holdBack()()
-	var dirs, files []string
-	began := waits.Now()
-	v.visitUncached(began, func(path string, node content.Node, _ *inode) {
-		if node.Kind == content.KindDirectory {
-			dirs = append(dirs, "./"+path)
-		} else if node.Kind == content.KindFile && node.Size > 0 {
-			files = append(files, path)
-		}
-	})
-	if read(dirs, files) {
-		v.visitUncached(began, func(_ string, _ content.Node, in *inode) {
-			if in != nil {
-				in.cachedUntil = began + cacheLife
-			}
-		})
+	paths, began, life := pathsIn(v.tree), waits.Now(), cacheLife
+	if habit != "" {
+		paths, life = slices.Values(strings.Split(string(habit), "\x00")), habitCacheLife
+	}
+	r, _ := v.uncached(paths, began)
+	if !read(r) {
+		return
+	}
+	_, inodes := v.uncached(slices.Values(slices.Concat(r.Dirs, r.Files, r.Names)), began) // which all exist by now
+	v.server.mu.Lock()
+	defer v.server.mu.Unlock()
+	for _, in := range inodes {
+		in.cachedUntil = began + life
 	}
 }
 
-// visitUncached passes over what the kernel is trusted to have at that time. The inode is nil if the kernel has none.
-func (v *View) visitUncached(at waits.Instant, visit func(path string, node content.Node, in *inode)) {
+// uncached returns what the kernel is not trusted to have of some paths, and those of its inodes that exist.
+// A file's pages are shared by all views, but each has to look its name up.
+func (v *View) uncached(paths iter.Seq[string], now waits.Instant) (r Reading, inodes []*inode) {
 	s := v.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var descend func(parent *inode, name string, id identity, tree *trees.Tree)
-	descend = func(parent *inode, name string, id identity, tree *trees.Tree) {
-		in := s.files[id]
-		if tree != nil && parent != nil {
-			in = parent.children[name]
-		}
-		if in != nil && in.cachedUntil > at {
-			return
-		}
-		visit(id.path, id.node, in)
-		for i := 0; tree != nil && i < len(tree.Entries); i++ {
-			entry := &tree.Entries[i]
-			descend(in, entry.Name, id.below(entry.Name, entry.Node), tree.Children[i])
+	isCached := func(in *inode) bool { return in != nil && in.cachedUntil > now }
+	note := func(in *inode, list *[]string, name string) {
+		if *list = append(*list, name); in != nil {
+			inodes = append(inodes, in)
 		}
 	}
-	descend(s.inodes[fuse.FUSE_ROOT_ID], v.top.name, identity{node: directoryNode, isRoot: v.top.isRoot}, v.tree)
+	dirs := map[string]*inode{}
+	var enter func(dir string) *inode
+	enter = func(dir string) *inode {
+		in, entered := dirs[dir]
+		if entered {
+			return in
+		} else if dir == "." {
+			in = s.inodes[fuse.FUSE_ROOT_ID].children[v.top.name]
+		} else if parent := enter(path.Dir(dir)); parent != nil {
+			in = parent.children[path.Base(dir)]
+		}
+		if dirs[dir] = in; !isCached(in) {
+			note(in, &r.Dirs, dir)
+		}
+		return in
+	}
+	for name := range paths {
+		switch node := v.tree.Find(name); node.Kind {
+		case content.KindDirectory:
+			enter(name)
+		case content.KindFile:
+			if dir, in := enter(path.Dir(name)), s.files[identity{name, node, v.top.isRoot}]; !isCached(in) {
+				note(in, &r.Files, name)
+			} else if !isCached(dir) {
+				r.Names = append(r.Names, name)
+			}
+		}
+	}
+	return r, inodes
+}
+
+func pathsIn(tree *trees.Tree) iter.Seq[string] {
+	var descend func(dir string, tree *trees.Tree, yield func(string) bool) bool
+	descend = func(dir string, tree *trees.Tree, yield func(string) bool) bool {
+		for i, child := range tree.Children {
+			if name := dir + tree.Entries[i].Name; !yield(name) || child != nil && !descend(name+"/", child, yield) {
+				return false
+			}
+		}
+		return true
+	}
+	return func(yield func(string) bool) { descend("", tree, yield) }
 }

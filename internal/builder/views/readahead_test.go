@@ -6,38 +6,48 @@ import (
 	"testing"
 )
 
+// readAhead returns what a view asks for. It pins the files, so that a machine that is short of memory forgets none.
+func (f *fixture) readAhead(all files, habit Habit, succeeds bool) (asked Reading) {
+	v := f.inputs(all)
+	defer v.Release()
+	must(f.t, v.Await(habit))
+	v.ReadAhead(habit, func(r Reading) bool {
+		var pins []string
+		for path := range all {
+			pins = append(pins, v.Name()+"/"+path)
+		}
+		must(f.t, f.looker.Call("Looker.Pin", pins, new(string)))
+		asked = r
+		return succeeds
+	})
+	return asked
+}
+
 func TestOnlyWhatTheKernelMayLackIsReadAhead(t *testing.T) {
 	f := mount(t, nil)
-	first := files{"a/lib": "a", "b/lib": "b", "b/empty": "", "link": "->a"}
+	first := files{"a/lib": "a", "b/lib": "b", "b/other": "o", "link": "->a"}
 	for i := range 20 {
 		first[fmt.Sprint("same/", i)] = fmt.Sprint(i)
 	}
-	second := maps.Clone(first)
-	second["b/lib"] = "changed"
-	readAhead := func(all files, succeeds bool) (dirs, files []string) {
-		v := f.inputs(all)
-		defer v.Release()
-		must(t, v.Await(""))
-		v.ReadAhead(func(toList, toRead []string) bool {
-			dirs, files = toList, toRead
-			var pins []string // so that a machine that is short of memory forgets none
-			for path := range all {
-				pins = append(pins, v.Name()+"/"+path)
-			}
-			must(t, f.looker.Call("Looker.Pin", pins, new(string)))
-			return succeeds
-		})
-		return dirs, files
-	}
 	for _, succeeds := range []bool{false, true} {
-		if dirs, files := readAhead(first, succeeds); len(dirs) != 4 || len(files) != 22 {
-			t.Errorf("at first it reads %q and %q", dirs, files)
+		if r := f.readAhead(first, "", succeeds); len(r.Dirs) != 4 || len(r.Files) != 23 {
+			t.Errorf("at first it reads %v", r)
 		}
 	}
-	if dirs, files := readAhead(first, true); len(dirs)+len(files) > 0 {
-		t.Errorf("it reads %q and %q again", dirs, files)
+	if got := fmt.Sprint(f.readAhead(first, "", true)); got != "{[] [] []}" {
+		t.Errorf("it reads %s again", got)
 	}
-	if got, want := fmt.Sprint(readAhead(second, true)), "[./ ./b] [b/lib]"; got != want {
+	second := maps.Clone(first)
+	second["b/lib"] = "changed"
+	if got, want := fmt.Sprint(f.readAhead(second, "", true)), "{[. b] [b/lib] [b/other]}"; got != want {
 		t.Errorf("after an edit it reads %s, want %s", got, want)
+	}
+}
+
+func TestOfAHabitOnlyItsFilesAndTheirDirectoriesAreReadAhead(t *testing.T) {
+	tree := files{"a/b/BUILD": "1", "a/b/source": "2", "a/c/source": "3", "WORKSPACE": "4"}
+	const habit = "a/b/BUILD\x00WORKSPACE\x00gone\x00"
+	if got, want := fmt.Sprint(mount(t, nil).readAhead(tree, habit, true)), "{[. a a/b] [a/b/BUILD WORKSPACE] []}"; got != want {
+		t.Errorf("it reads %s, want %s", got, want)
 	}
 }
