@@ -100,6 +100,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [What memory costs a busy leader](leaders-memory.md) | Garbage in step with the farm, and timings that outlast load. |
 | [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |
 | [Which Go builds Quarry](toolchain.md) | `go.mod` names a newer toolchain than the least that builds it, and releases and CI use that. |
+| [What the program costs before it does anything](starting-the-program.md) | Regular expressions compile on first use, so a start no longer runs the collector. |
 | [Years of trace](years-of-trace.md) | Only the filters that fit the cache are used. Bounding the trace is not worth its risk. |
 | [One token for a scaling group](group-tokens.md) | A credential names its group, so the ledger records nothing for a machine. |
 | [A floor under the builders' behaviour](floor-of-behaviour.md) | It is part of the quarantine, and whoever looks an entry up names the behaviour. |

@@ -1,12 +1,14 @@
 package e2e_test
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -183,6 +185,18 @@ func TestRunsAndAttemptsReachEachTest(t *testing.T) {
 }
 
 // fakeGoogleTest has three tests, of which the last fails, and shards as GoogleTest does.
+func TestATestThatFailsSomeOfItsRunsIsFlaky(t *testing.T) {
+	testkit.KnownBug(t, "runs-are-not-flaky", "is not listed as flaky")
+	name := rand.Text()
+	w := suiteCase{cmake: `add_test(NAME ` + name + ` COMMAND sh -c "exit $(shuf -i 0-1 -n 1)")`}.write(t)
+	runTests(t, w, 1, "--runs", "40")
+	for end := time.Now().Add(15 * time.Second); !strings.Contains(flakySteps(t, w), name); time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatal("the test is not listed as flaky")
+		}
+	}
+}
+
 const fakeGoogleTest = `#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>

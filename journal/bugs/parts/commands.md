@@ -68,3 +68,4 @@
 | [A stalled reader of a job's log defeated `--cancel-on-exit`](../stalled-log-reader.md) | only the events' writes were bounded |
 | [A stalled reader of events defeated `--cancel-on-exit`](../stalled-events-reader.md) | writes ignored the interrupt |
 | [`quarry run` gave programs each other's libraries](../run-passes-libraries-on.md) | open for programs from outside the project |
+| [`quarry flaky` does not see the runs of `--runs`](../runs-are-not-flaky.md) | open |

@@ -28,3 +28,4 @@
 | [A forgery needed a job that the run had not drawn](../forgery-needed-a-flawed-job.md) | It forges the failure too. |
 | [A script took an old `ready` for the new one](../stale-ready-line.md) | It must remove the old log first. |
 | [Three tests of stalls failed on a busy machine](../tests-of-stalls-under-load.md) | the tests were wrong |
+| [The chaos tool asked too late about a superseded build](../superseded-build-forgotten.md) | fixed |
