@@ -21,13 +21,14 @@ const (
 	// A leader that orders busyFacts in a second has work that no other can take, and evaluations would slow that down.
 	// It counts as busy for a while longer, since rebuilds come in bursts.
 	busyFacts = 2000
-	busyFor   = 10 * time.Second
+	// busyFor spans the lull in which a rebuild's links run and the next one is configured.
+	busyFor = 10 * time.Second
 )
 
 // A workload is what a leader has lately had to order.
 type workload struct {
-	applied   uint64 // a second ago, at most
-	busyUntil time.Duration
+	applied   uint64        // a second ago, at most
+	busyUntil time.Duration // on the leader's clock of ticks
 }
 
 func (l *Leader) noteWorkload() {

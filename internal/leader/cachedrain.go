@@ -14,14 +14,15 @@ import (
 // MinCaches is the fewest serving cache nodes that a drain may leave: a write needs a quorum after a loss.
 const MinCaches = placement.Quorum + 1
 
-// deadAfter is how long a node's probes must fail for a drain to go on without it.
+// deadAfter is how long a node's probes must fail for a drain to go on without it. That is several probes' timeouts,
+// and more than a restart takes.
 const deadAfter = 3 * time.Second
 
 // A CacheReport is what probes have shown of a cache node.
 type CacheReport struct {
 	Answer  *wire.ProbeResponse // to the latest; nil if it gave none
 	last    *wire.ProbeResponse // that it has ever given
-	silence time.Duration
+	silence time.Duration       // for which its probes have failed
 }
 
 // After returns the report after one more probe, given its answer or nil, and the time that it stands for.

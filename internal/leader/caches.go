@@ -28,7 +28,7 @@ type CacheWatch struct {
 	doubt   func()
 
 	mu      sync.Mutex
-	reports map[string]CacheReport
+	reports map[string]CacheReport // by cache node
 }
 
 // NewCacheWatch returns a CacheWatch that calls doubt whenever the cache may have lost something.
@@ -79,7 +79,7 @@ func (p Probe) Answered(answer *wire.ProbeResponse, waited time.Duration) time.D
 		return eagerProbeInterval
 	}
 	if answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
-		p.leader.registrar.Moored(p.node, answer.GetAnchor(), answer.GetClaim())
+		p.leader.registrar.HeardAnchor(p.node, answer.GetAnchor(), answer.GetClaim())
 		return probeInterval
 	}
 	p.leader.registrar.Heard(p.node, answer.GetIncarnation())

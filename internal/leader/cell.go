@@ -28,7 +28,7 @@ type CellStream interface {
 // An Appointment is a host's order to start a cell, or to go on with an epoch of an earlier term.
 type Appointment struct {
 	message.Post
-	Cell    int
+	Cell    int // its number
 	Routes  route.Table
 	Lasting bool   // see cell.Config
 	Term    uint64 // of the leader

@@ -27,7 +27,8 @@ const (
 	// Builders move once cells have been uneven at two looks in a row, and at most one in movingPart, or one, at a time.
 	moveInterval = 10 * time.Second
 	movingPart   = 50
-	// seatLasts is how long a new builder keeps its cell without a row in the ledger.
+	// seatLasts is how long a new builder keeps its cell without a row in the ledger. The row usually comes within a
+	// second, so this only forgets one that never reached its cell.
 	seatLasts = time.Minute
 )
 

@@ -16,16 +16,19 @@ import (
 
 // Any scheduler's evaluation of a build is right, so all in this file and in assign.go only saves time.
 const (
-	// troubleAfter is the silence, or the lag of its ledger or its orders, from which an evaluator is in trouble.
+	// troubleAfter is the silence, or the lag of its ledger or its orders, from which an evaluator is in trouble. It
+	// reports in each tick, so that is three reports in a row.
 	troubleAfter = 300 * time.Millisecond
-	// maxTrouble is how much trouble costs it its builds. Until all is forgiven, it gets no new ones.
+	// maxTrouble is how much trouble costs it its builds. Until all is forgiven, it gets no new ones. With troubleAfter
+	// that makes a second, which leaves another for the move within the 2 s that a pause may cost.
 	maxTrouble = 700 * time.Millisecond
 	// troublePerWant adds what it would take another to state the same wants. A storm starves all alike, and moving it only adds work.
 	troublePerWant = 2 * time.Microsecond
 	// maxOverload is how long one may get nowhere under a busy leader, while its process still speaks to the ledger.
 	// Short of processors, it seems silent, blind or cut off for seconds at a time.
 	maxOverload = 2500 * time.Millisecond
-	// cutAfter is the silence of a cell from which an evaluator is in trouble, unless all share that.
+	// cutAfter is the silence of a cell from which an evaluator is in trouble, unless all share that. It is above
+	// pausePatience, so that a paused host is replaced before those that miss it are blamed.
 	cutAfter = time.Second
 	// forgiveness is how many times longer it takes to forgive trouble than to get into it.
 	forgiveness = 4

@@ -15,8 +15,8 @@ import (
 const maxKeptFailureBytes = 16 << 20
 
 type failures struct {
-	answers  []*step.Answer // only appended to
-	known    map[step.ID]bool
+	answers  []*step.Answer   // only appended to
+	known    map[step.ID]bool // the steps of those answers
 	observed message.Observations
 }
 

@@ -14,9 +14,9 @@ const youngTerm = 30 * time.Second
 
 // gaveUp counts the evaluations of a build that could not use the cache, since it last got any further.
 type gaveUp struct {
-	by    map[*Evaluator]int
-	times int
-	done  int // the most steps that any had behind it
+	by    map[*Evaluator]int // how often each has given up
+	times int                // the tries that count towards a majority: see acceptGivingUp
+	done  int                // the most steps that any had behind it
 }
 
 // acceptGivingUp notes that a build's evaluator could not use the cache, and reports whether the build must end for that.

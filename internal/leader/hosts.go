@@ -28,7 +28,8 @@ const (
 	// cutPatience is how long a cell may lack a stream to another, or a scheduler or the cache that the leader has.
 	// It is above hostPatience, so that a dead host is replaced before those that miss it are blamed.
 	cutPatience = 3 * time.Second
-	// A scheduler that has lost a cell gets none for a time, which doubles while it loses more.
+	// A scheduler that has lost a cell gets none for a time, which doubles while it loses more. The shortest is long
+	// enough for a restart, and the longest lets a host that keeps stalling cost few new epochs.
 	shortestBar, longestBar = 15 * time.Second, 8 * time.Minute
 	// rehostInterval is the least time between two moves that only even out the schedulers. It is short, since
 	// a leader that starts before its followers have caught up takes all cells.
@@ -53,7 +54,7 @@ type watch struct {
 	heard time.Duration // its last report
 	// At caughtUp it had all the facts of the time before. The target is that of that moment.
 	caughtUp time.Duration
-	target   uint64
+	target   uint64        // the index of a fact
 	gained   time.Duration // when it last told of more facts
 	cutFor   time.Duration // for which some peer, owner or the cache has been out of its reach
 }

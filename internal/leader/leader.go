@@ -65,7 +65,7 @@ type Config struct {
 	Ledger     *state.State
 	Caches     *CacheWatch
 	Retention  time.Duration
-	MaxBuilds  int
+	MaxBuilds  int   // unfinished ones, or 0 for admission's own bound
 	StepsBytes int64 // the memory for steps that wait
 	// BusyFacts is how many facts in a second make a leader too busy to evaluate, or 0 for the default.
 	BusyFacts uint64

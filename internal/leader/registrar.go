@@ -16,16 +16,16 @@ import (
 //     probes that began in this term, one at a time for each node.
 type registrar struct {
 	ledger Ledger
-	era    uint64
+	era    uint64 // of the term: see rejoin.Era
 
 	mu    sync.Mutex
-	nodes map[string]registration
+	nodes map[string]registration // the latest of each cache node
 }
 
 type registration struct {
 	incarnation   uint64
-	confirmed     bool
-	anchor, claim string
+	confirmed     bool   // a barrier has followed its fact, so the node may hear of that
+	anchor, claim string // as in wire.ProbeResponse; empty unless the node has a bucket
 }
 
 func newRegistrar(ledger Ledger, term uint64) *registrar {
@@ -52,9 +52,9 @@ func (r *registrar) Heard(node string, incarnation uint64) {
 	}
 }
 
-// Moored takes the anchor and claim of a node whose incarnation is confirmed. The ledger keeps them for the day on
+// HeardAnchor takes the anchor and claim of a node whose incarnation is confirmed. The ledger keeps them for the day on
 // which all cache nodes have lost their directories.
-func (r *registrar) Moored(node, anchor, claim string) {
+func (r *registrar) HeardAnchor(node, anchor, claim string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if latest := r.nodes[node]; latest.anchor != anchor {

@@ -23,7 +23,7 @@ type Submitted struct {
 type submission struct {
 	accepted *wire.BuildAccepted
 	terms    admission.Terms
-	arrived  time.Duration
+	arrived  time.Duration // on the leader's clock of ticks
 	reply    func(Submitted)
 }
 

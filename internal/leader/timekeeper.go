@@ -25,9 +25,9 @@ type timekeeper struct {
 	state     *state.State
 	retention time.Duration // 0: the ledger's, so that a scheduler which joins without the setting does not shorten it
 
-	unrecorded time.Duration
-	proposed   int // facts that have yet to be applied
-	horizon    atomic.Uint32
+	unrecorded time.Duration // the time that has passed since the last fact was proposed
+	proposed   int           // facts that have yet to be applied
+	horizon    atomic.Uint32 // the content.Period that Horizon returns
 	heard      atomic.Uint32 // a cache node's period
 }
 

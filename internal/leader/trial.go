@@ -32,18 +32,18 @@ const (
 
 type death struct {
 	scheduler string
-	marks     []shard.Mark
-	inTurn    bool // of one of them
+	marks     []shard.Mark // the builds that were at work
+	inTurn    bool         // of one of them
 }
 
 type trial struct {
-	deaths         []death    // that no culprit explains
-	groups         [][]*Build // that wait for their turn
-	held           map[*Build]bool
-	alone          *Build // all others are held until its turn has ended
-	tried          []*Build
-	turn, patience time.Duration
-	began          time.Duration // the turn of those that are tried
+	deaths         []death         // that no culprit explains
+	groups         [][]*Build      // that wait for their turn
+	held           map[*Build]bool // builds that get no evaluator until their turn
+	alone          *Build          // all others are held until its turn has ended
+	tried          []*Build        // the group whose turn it is
+	turn, patience time.Duration   // the least and the most time that this group gets
+	began          time.Duration   // the turn of those that are tried
 	// accused is the last build to be tried by itself, for one patience. It may take that long to do harm.
 	accused      shard.Mark
 	accusedUntil time.Duration

@@ -22,7 +22,7 @@ type Ending struct {
 
 type watcher struct {
 	reply    func(Ending)
-	onlyHits bool
+	onlyHits bool // see WatchHits
 }
 
 // Find looks for a build. That there is none is confirmed. That one has ended is not.

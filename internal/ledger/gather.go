@@ -28,7 +28,7 @@ type gatherer struct {
 }
 
 type gathered struct {
-	term   uint64
+	term   uint64 // for which it was proposed
 	encode func() replica.Proposal
 }
 

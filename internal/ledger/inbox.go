@@ -22,8 +22,8 @@ type inbox struct {
 	closed chan struct{}
 
 	mu    sync.Mutex
-	calls []func(*replica.Replica)
-	bytes int // of the messages among them
+	calls []func(*replica.Replica) // in the order of their arrival
+	bytes int                      // of the messages among them
 }
 
 func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1), closed: make(chan struct{})} }

@@ -97,14 +97,14 @@ type Ledger struct {
 	inbox     *inbox
 	gatherer  *gatherer
 	host      *provenance.Host
-	suspect   chan struct{}
+	suspect   chan struct{} // asks for a scrub
 
-	leading  atomic.Uint64
-	identity atomic.Uint64
-	leader   atomic.Pointer[knownLeader]
-	synced   atomic.Bool
+	leading  atomic.Uint64                     // the term that this node leads, or 0
+	identity atomic.Uint64                     // see Identity
+	leader   atomic.Pointer[knownLeader]       // never nil; its id is 0 while there is none
+	synced   atomic.Bool                       // as the replica was after its last flush
 	problems atomic.Pointer[map[string]string] // by scheduler
-	forks    atomic.Int64
+	forks    atomic.Int64                      // how many other histories the directory keeps
 }
 
 // An environment joins a replica to its Ledger.
@@ -316,7 +316,7 @@ func (l *Ledger) Peers() []PeerStatus {
 type knownLeader struct {
 	id       uint64
 	name     string
-	replaced chan struct{}
+	replaced chan struct{} // closed when it is no longer the leader
 }
 
 // Problem is that of this scheduler's PeerStatus.

@@ -77,9 +77,9 @@ func (f awaitedFile) SyncData() error {
 // syncWaits adds up the time in which any sync is under way.
 type syncWaits struct {
 	mu       sync.Mutex
-	underWay int
-	changed  time.Time
-	sum      time.Duration
+	underWay int           // syncs
+	changed  time.Time     // when that count last did
+	sum      time.Duration // since the last call of take
 }
 
 func (w *syncWaits) change(by int) {

@@ -14,7 +14,8 @@ import (
 //
 // An invocation has an action exactly while a cell owes it an answer for that, or will once it has a stream.
 
-// ActionLinger is how long an action outlasts its last caller, who may come back through another gateway.
+// ActionLinger is how long an action outlasts its last caller, who may come back through another gateway. That
+// covers an election and the caller's next try.
 const ActionLinger = 5 * time.Second
 
 // An ActionCall is one caller's wait for an action.
@@ -32,10 +33,10 @@ type ActionCall struct {
 
 type action struct {
 	task     *step.Task
-	cell     int
-	calls    []*ActionCall
+	cell     int           // the number of its home
+	calls    []*ActionCall // that wait for it; none while it lingers
 	deserted time.Duration // when a call last left
-	bytes    int64
+	bytes    int64         // that it counts against Config.ActionsBytes
 }
 
 // An invocation is one run of a user's tool, and takes its turns as a build does.

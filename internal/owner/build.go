@@ -15,20 +15,20 @@ type Build struct {
 
 	owner    *Owner
 	id       string
-	deliver  func([]*step.Answer)
-	wants    int // in its Recording
+	deliver  func([]*step.Answer) // takes its answers to its evaluation
+	wants    int                  // in its Recording
 	observed message.Observations
-	over     bool
+	over     bool // it has ended
 
 	inCells  []Counts // by their numbers
 	changed  func()   // if set, follows each change of those
-	followed bool
+	followed bool     // the cells are to tell of each of its steps that starts
 
-	lacksRoom bool
+	lacksRoom bool          // as in its last News
 	heldBack  time.Duration // in all, for lack of room, since a cell last had to hear of it
 
-	account     *message.BuildReply // nil until it has ended, and the cells have told of that
-	wantAccount []func(message.BuildReply)
+	account     *message.BuildReply        // nil until it has ended, and the cells have told of that
+	wantAccount []func(message.BuildReply) // those who wait for that account
 }
 
 // Begin takes on a build. Its answers go to deliver.

@@ -15,7 +15,7 @@ type Guess struct {
 }
 
 type guesses struct {
-	serial   uint64
+	serial   uint64 // numbers them
 	byNumber map[uint64]*Guess
 }
 

@@ -37,9 +37,9 @@ type Owner struct {
 	config    Config
 	now       time.Duration // since it began, in ticks
 	applied   uint64        // the index of the last fact that its loop has acted on
-	cells     []cell
+	cells     []cell        // by number
 
-	builds      map[string]*Build
+	builds      map[string]*Build           // the unfinished, by id
 	recorded    int                         // wants in the recordings of unfinished builds
 	groupCells  map[*step.Group][]step.Mask // the members that belong to each cell
 	guesses     guesses

@@ -24,7 +24,7 @@ type CellStream interface {
 }
 
 type cellStreams struct {
-	all      []cellStream
+	all      []cellStream  // by cell; nil until the leader's first Map
 	restated uint64        // the number of the orders by which the shard was last told to state wants again
 	probing  bool          // the cells owe a reply
 	probed   time.Duration // since when

@@ -37,9 +37,9 @@ type ShardConfig struct {
 type ShardOwner struct {
 	owner   *Owner
 	config  ShardConfig
-	builds  map[shard.Handle]*shardBuild
-	ended   []*shardBuild  // that are still kept, in order
-	held    []shard.Handle // sorted: the builds that the shard has from earlier streams
+	builds  map[shard.Handle]*shardBuild // the unfinished, and those of the last keptAfterEnd
+	ended   []*shardBuild                // that are still kept, in order
+	held    []shard.Handle               // sorted: the builds that the shard has from earlier streams
 	cells   cellStreams
 	toShard toShard
 	news    news
@@ -51,12 +51,12 @@ type shardBuild struct {
 	handle   shard.Handle
 	mark     shard.Mark
 	record   *wire.Build
-	assigned bool          // the shard has it
-	status   *shard.Status // as the shard last told, since it was assigned
-	update   *shard.Update // for the leader's next Report
-	guesses  map[shard.Handle]*Guess
-	ended    time.Duration      // 0 until it has
-	leaving  []func(ended bool) // see WhenLeft
+	assigned bool                    // the shard has it
+	status   *shard.Status           // as the shard last told, since it was assigned
+	update   *shard.Update           // for the leader's next Report
+	guesses  map[shard.Handle]*Guess // at its generators' recipes, while it is assigned
+	ended    time.Duration           // 0 until it has
+	leaving  []func(ended bool)      // see WhenLeft
 }
 
 type toShard struct {

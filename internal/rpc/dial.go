@@ -33,6 +33,8 @@ const (
 	// TLS has a buffer of its own. With a small one here, most of a long frame is copied once less.
 	readBufferBytes = 2 << 10
 
+	// A server pings a quiet caller after serverPingInterval, so with silenceLimit it frees a dead one's calls within 10
+	// s.
 	serverPingInterval = 5 * time.Second
 	// gRPC lets a client ping no more often than this.
 	clientPingInterval = 10 * time.Second

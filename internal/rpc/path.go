@@ -172,8 +172,8 @@ const (
 // A lossMeter smooths the share of one connection's segments that had to be sent again.
 // The kernel's round trip leaves those out, so a link that loses every third packet looks fast.
 type lossMeter struct {
-	sent, resent uint32
-	share        float64
+	sent, resent uint32  // the kernel's counts of segments at the last look
+	share        float64 // from 0 to 1
 }
 
 // roundTrip counts no more of the kernel's than most.

@@ -46,12 +46,12 @@ type patientConn struct {
 	mu       sync.Mutex
 	limit    time.Duration // 0 until it is first measured
 	timeout  time.Duration // TCP's own: the limit, and what is excused
-	measured time.Time
-	trickled time.Time // when the kernel last saw bytes move; Read shows only whole records of TLS
-	heard    time.Time // zero while the greeting is due
-	asked    time.Time // when a ping went out, if nothing has been heard since
-	writing  bool      // so a ping would have to wait
-	deadline time.Time // for reads
+	measured time.Time     // when the kernel was last asked: see measureInterval
+	trickled time.Time     // when the kernel last saw bytes move; Read shows only whole records of TLS
+	heard    time.Time     // zero while the greeting is due
+	asked    time.Time     // when a ping went out, if nothing has been heard since
+	writing  bool          // so a ping would have to wait
+	deadline time.Time     // for reads
 	queue    queueMeter
 	trouble  troubleMeter
 	peak     peak

@@ -19,7 +19,7 @@ func (t *term) Ended(b *leader.Build) {
 	t.losses.note(result, t.ledger.State().Period())
 	t.catalog.Note(b.Record)
 	t.keepTimings(b)
-	t.tallies.ended(result)
+	t.counters.ended(result)
 }
 
 // logEnd says where a build's time went, once the cell has told. The builders' times are sums over the steps.

@@ -58,11 +58,13 @@ func (s *scheduler) watchCaches(ctx context.Context) error {
 
 // Over a link whose round trip exceeds fullLink, a follower waits probeSpacing round trips between probes, to leave room for the ledger.
 const (
-	fullLink              = leader.ProbeTimeout / 2
-	emptyLink             = 50 * time.Millisecond
-	probeSpacing          = 8
-	narrowSpacing         = 50
-	longestProbeInterval  = 4 * time.Second
+	fullLink = leader.ProbeTimeout / 2
+	// A round trip below emptyLink has met no queue: a delayed acknowledgement can take 40 ms.
+	emptyLink            = 50 * time.Millisecond
+	probeSpacing         = 8
+	narrowSpacing        = 50
+	longestProbeInterval = 4 * time.Second
+	// At recoveryProbeInterval, the kernel's round trip comes down within a second.
 	recoveryProbeInterval = 20 * time.Millisecond
 )
 

@@ -26,9 +26,9 @@ type cellHost struct {
 	ctx         context.Context // ends with the epoch
 	end         context.CancelFunc
 	events      *mailbox[func()]
-	posts       *mailbox[[]message.Post] // of all cells, as the leader tells them
-	latestPosts atomic.Pointer[[]message.Post]
-	term        uint64 // of its latest leader; the loop's own
+	posts       *mailbox[[]message.Post]       // of all cells, as the leader tells them
+	latestPosts atomic.Pointer[[]message.Post] // the last of those that keepPeers has taken
+	term        uint64                         // of its latest leader; the loop's own
 }
 
 func (c *cellHost) post(event func()) { c.events.put(event) }
@@ -138,7 +138,7 @@ func (s *scheduler) hostCell(ctx context.Context, appointment leader.Appointment
 		if c.Flush() {
 			c.events.ready.raise()
 		}
-		if s.tallies.cellWorked(c.TakeCounts()); c.Over() {
+		if s.counters.cellWorked(c.TakeCounts()); c.Over() {
 			c.end()
 		}
 	})

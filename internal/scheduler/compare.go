@@ -25,7 +25,8 @@ import (
 const (
 	comparedBuilds = 16
 	skimmedBuilds  = 2000 // with those that repeat a recipe
-	searchTime     = 2 * time.Second
+	// searchTime bounds how long a person waits for a search that finds nothing.
+	searchTime = 2 * time.Second
 )
 
 // A search keeps the step that is most like its own. Of equals, that of the first build stays.

@@ -27,7 +27,7 @@ type eventStream struct {
 	stream   wire.Scheduler_WatchServer
 	batches  chan *wire.FollowedEvents // closed after the last
 	ended    signal
-	complete bool
+	complete bool // the client has had the end of every step that ran
 }
 
 // eventsFor returns a stream that follows the build until ctx ends.

@@ -13,8 +13,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// toldLists are the long parts of the last outlook for one gateway. Sent whole each time, they would fill a slow link.
-type toldLists struct {
+// sentLists are the long parts of the last outlook for one gateway. Sent whole each time, they would fill a slow link.
+type sentLists struct {
 	mu      sync.Mutex
 	digest  []byte
 	roots   []content.Entry // sorted by name
@@ -22,7 +22,7 @@ type toldLists struct {
 }
 
 // tell puts into an outlook what a gateway lacks, given the digest of the lists that it has.
-func (l *toldLists) tell(o *wire.ClusterOutlook, has []byte, roots []content.Entry, revoked trust.Revocations) {
+func (l *sentLists) tell(o *wire.ClusterOutlook, has []byte, roots []content.Entry, revoked trust.Revocations) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o.Lists = l.digest; l.digest == nil || !slices.Equal(roots, l.roots) || !maps.Equal(revoked, l.revoked) {
@@ -39,15 +39,15 @@ func (l *toldLists) tell(o *wire.ClusterOutlook, has []byte, roots []content.Ent
 	l.digest, l.roots, l.revoked = o.GetLists(), roots, maps.Clone(revoked)
 }
 
-func (l *toldLists) amend(o *wire.ClusterOutlook, roots []content.Entry, revoked trust.Revocations) {
+func (l *sentLists) amend(o *wire.ClusterOutlook, roots []content.Entry, revoked trust.Revocations) {
 	o.Amends = true
 	o.Roots = wire.FromOutputs(slices.DeleteFunc(slices.Clone(roots), func(root content.Entry) bool {
-		told := content.Find(l.roots, root.Name)
-		return told != nil && *told == root.Node
+		sent := content.Find(l.roots, root.Name)
+		return sent != nil && *sent == root.Node
 	}))
-	for _, told := range l.roots {
-		if content.Find(roots, told.Name) == nil {
-			o.Unpinned = append(o.Unpinned, []byte(told.Name))
+	for _, sent := range l.roots {
+		if content.Find(roots, sent.Name) == nil {
+			o.Unpinned = append(o.Unpinned, []byte(sent.Name))
 		}
 	}
 	o.Revocations = maps.Clone(revoked) // a process forgets none

@@ -16,7 +16,7 @@ func TestAnOutlookHasOnlyWhatItsGatewayLacks(t *testing.T) {
 		amends                       bool
 		roots, unpinned, revocations int
 	}
-	lists, revoked := new(toldLists), trust.Revocations{"ada": 1}
+	lists, revoked := new(sentLists), trust.Revocations{"ada": 1}
 	roots := []content.Entry{root("a", "1"), root("b", "1"), root("c", "1")}
 	expect := func(what string, has []byte, want shape) []byte {
 		t.Helper()
@@ -33,6 +33,6 @@ func TestAnOutlookHasOnlyWhatItsGatewayLacks(t *testing.T) {
 	roots, revoked = []content.Entry{root("a", "1"), root("b", "2"), root("d", "1")}, trust.Revocations{"ada": 1, "bob": 1}
 	second := expect("after changes", first, shape{true, 2, 1, 1})
 	expect("after a lost answer", first, shape{false, 3, 0, 2})
-	lists = new(toldLists)
+	lists = new(sentLists)
 	expect("from another leader", second, shape{amends: true})
 }

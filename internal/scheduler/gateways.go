@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// gatewaySilence is how long after its last call a gateway counts as up.
+	// gatewaySilence is how long after its last call a gateway counts as up. It calls five times a second.
 	gatewaySilence = time.Second
-	// gatewayMemory is how long it is listed.
+	// gatewayMemory is how long it is listed. So one that has died shows in a status for a while, and one that was
+	// retired goes by itself.
 	gatewayMemory = 15 * time.Minute
 )
 
@@ -43,7 +44,7 @@ type gateways struct {
 type gatewayCall struct {
 	address string
 	at      time.Time
-	lists   *toldLists
+	lists   *sentLists
 }
 
 func (g *gateways) promise() {
@@ -58,7 +59,7 @@ func (g *gateways) hear(name, address string) {
 	if g.calls == nil {
 		g.calls = map[string]gatewayCall{}
 	}
-	g.calls[name] = gatewayCall{address, time.Now(), cmp.Or(g.calls[name].lists, new(toldLists))}
+	g.calls[name] = gatewayCall{address, time.Now(), cmp.Or(g.calls[name].lists, new(sentLists))}
 }
 
 func (g *gateways) last(name string) gatewayCall {
@@ -67,8 +68,8 @@ func (g *gateways) last(name string) gatewayCall {
 	return g.calls[name]
 }
 
-func (g *gateways) listsOf(name string) *toldLists {
-	return cmp.Or(g.last(name).lists, new(toldLists))
+func (g *gateways) listsOf(name string) *sentLists {
+	return cmp.Or(g.last(name).lists, new(sentLists))
 }
 
 // outwait returns once no gateway goes by an outlook from before the call.

@@ -20,8 +20,8 @@ import (
 // smallBuildSteps is the most that a build may run and still expect a slot for each step at once.
 const smallBuildSteps = 1000
 
-// tallies count what happened while this scheduler led, so the cluster's figure is the sum over all.
-type tallies struct {
+// The counters have what happened while this scheduler led, so the cluster's figure is the sum over all.
+type counters struct {
 	addedWait                  *prometheus.HistogramVec
 	builds                     *prometheus.CounterVec
 	refusals, steps, conflicts prometheus.Counter
@@ -31,11 +31,11 @@ type tallies struct {
 	fromBuilders, toBuilders                         prometheus.Counter
 }
 
-func newTallies() *tallies {
+func newCounters() *counters {
 	counter := func(name, help string) prometheus.Counter {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	t := &tallies{
+	t := &counters{
 		addedWait: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "quarry_build_added_wait_seconds",
 			Help:    "A successful build's time at the leader, less its longest chain of runs. A small build ran at most 1,000 steps.",
@@ -70,14 +70,14 @@ func newTallies() *tallies {
 	return t
 }
 
-func (t *tallies) collectors() []prometheus.Collector {
+func (t *counters) collectors() []prometheus.Collector {
 	return []prometheus.Collector{
 		t.addedWait, t.builds, t.refusals, t.steps, t.conflicts, t.wants, t.hints, t.answers, t.leases, t.prefetches,
 		t.evaluations, t.ownEvaluations, t.repeatedEvaluations, t.fromBuilders, t.toBuilders,
 	}
 }
 
-func (t *tallies) cellWorked(counts cell.Counts) {
+func (t *counters) cellWorked(counts cell.Counts) {
 	t.wants.Add(float64(counts.Wants))
 	t.hints.Add(float64(counts.Hints))
 	t.answers.Add(float64(counts.Answers))
@@ -85,13 +85,13 @@ func (t *tallies) cellWorked(counts cell.Counts) {
 	t.prefetches.Add(float64(counts.Prefetches))
 }
 
-func (t *tallies) worked(counts leader.Counts) {
+func (t *counters) worked(counts leader.Counts) {
 	t.evaluations.Add(float64(counts.Evaluations))
 	t.ownEvaluations.Add(float64(counts.OwnEvaluations))
 	t.repeatedEvaluations.Add(float64(counts.RepeatedEvaluations))
 }
 
-func (t *tallies) applied(outcomes []ledger.Outcome) {
+func (t *counters) applied(outcomes []ledger.Outcome) {
 	for i := range outcomes {
 		switch outcome := &outcomes[i]; {
 		case outcome.Fact.GetStepSucceeded() == nil:
@@ -103,7 +103,7 @@ func (t *tallies) applied(outcomes []ledger.Outcome) {
 	}
 }
 
-func (t *tallies) ended(result *wire.BuildResult) {
+func (t *counters) ended(result *wire.BuildResult) {
 	if failure := result.GetFailure(); failure != nil {
 		t.builds.WithLabelValues(classify(step.FailureName(failure.GetName()))).Inc()
 		return
@@ -111,7 +111,7 @@ func (t *tallies) ended(result *wire.BuildResult) {
 	t.builds.WithLabelValues("succeeded").Inc()
 }
 
-func (t *tallies) waited(result *wire.BuildResult, addedWait time.Duration) {
+func (t *counters) waited(result *wire.BuildResult, addedWait time.Duration) {
 	if result.GetFailure() != nil {
 		return
 	}

@@ -171,31 +171,31 @@ func (r *remedies) count(ctx context.Context, rules ...*wire.QuarantineRule) ([]
 		report *wire.QuarantineReport
 	}
 	var reports []*wire.QuarantineReport
-	var tallies []tally
+	var counters []tally
 	for _, rule := range rules {
 		entries, known := r.covered[rule.GetKey()]
 		report := &wire.QuarantineReport{Rule: rule, Entries: entries}
 		if parsed := wire.ToRule(rule); parsed.Builder == "" {
 			report.Entries = int64(len(parsed.Steps))
 		} else if !known {
-			tallies = append(tallies, tally{parsed, report})
+			counters = append(counters, tally{parsed, report})
 		}
 		reports = append(reports, report)
 	}
-	if len(tallies) == 0 {
+	if len(counters) == 0 {
 		return reports, nil
 	}
 	tallyRun := func(entry *step.Entry) error {
-		for i := range tallies {
-			if tallies[i].Covers(entry) {
-				tallies[i].report.Entries++
+		for i := range counters {
+			if counters[i].Covers(entry) {
+				counters[i].report.Entries++
 			}
 		}
 		return ctx.Err()
 	}
 	state := r.scheduler.ledger.State()
 	err := errors.Join(state.EachEntry(tallyRun), state.EachLaterRun(tallyRun))
-	for _, t := range tallies {
+	for _, t := range counters {
 		if err == nil && t.Index != math.MaxUint64 { // which a dry run has
 			r.covered[t.report.GetRule().GetKey()] = t.report.GetEntries()
 		}

@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// renewalPoll is short beside any retention time, and a look at pins that are not due costs next to nothing.
 	renewalPoll = time.Second
 	// renewalGrace is how long a pin's renewals may fail before users are told.
 	renewalGrace = 3 * time.Second

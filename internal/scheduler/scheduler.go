@@ -71,7 +71,7 @@ type scheduler struct {
 	caches  *leader.CacheWatch
 	shard   *shard.Shard
 	applied signal // the ledger has applied facts
-	heap    int64
+	heap    int64  // the limit on its memory, in bytes
 	box     *blackbox.Box
 	queries *semaphore.Weighted
 
@@ -80,7 +80,7 @@ type scheduler struct {
 	lastLarge  atomic.Pointer[wire.Build] // for stampAhead
 	builders   builderCalls
 	callers    atomic.Uint64 // how many calls of WatchLeader there have been
-	tallies    *tallies
+	counters   *counters
 	gateways   gateways
 	history    history.Table
 	cells      hostedCells
@@ -88,9 +88,9 @@ type scheduler struct {
 	colleagues colleagues
 
 	mu         sync.Mutex
-	term       *term         // nil unless this node leads
-	changed    chan struct{} // closed when term changes
-	cachePaths map[string]*rpc.Path
+	term       *term                // nil unless this node leads
+	changed    chan struct{}        // closed when term changes
+	cachePaths map[string]*rpc.Path // the probes' connections, by cache node
 	// For sharesSince:
 	lastShown      cluster.Members
 	sharesRevision uint64
@@ -133,7 +133,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		changed:    make(chan struct{}), finished: newMailbox[*wire.Build](),
 		caches:     leader.NewCacheWatch(roster.Members, func() { s.shard.Memo().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
-		tallies:    newTallies(),
+		counters:   newCounters(),
 		processors: newProcessors(processors), queries: semaphore.NewWeighted(shard.MaxQuestions),
 	}
 	s.ledger, err = ledger.Open(ledger.Config{
@@ -167,7 +167,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterInsightServer(server, s)
 	wire.RegisterChangesServer(server, changes{scheduler: s})
 	wire.RegisterOverviewServer(server, s)
-	watched.Watch(s, append(s.tallies.collectors(), s.ledger.Collectors()...)...)
+	watched.Watch(s, append(s.counters.collectors(), s.ledger.Collectors()...)...)
 
 	// The ledger outlives ctx by a hand-over.
 	leading, stopLedger := context.WithCancel(context.WithoutCancel(ctx))
@@ -211,7 +211,7 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 			t.events.ready.raise()
 		}
 		t.applied.raise()
-		s.tallies.applied(outcomes)
+		s.counters.applied(outcomes)
 	} else {
 		s.noteFinished(outcomes)
 		s.appliedInCells(outcomes)

@@ -16,11 +16,13 @@ import (
 const (
 	// A follower rests this many times as long as it has rehearsed, within these bounds.
 	restPerRehearsal = 9
-	shortestRest     = time.Second
-	longestRest      = 10 * time.Second
-	// A rehearsal that makes every round trip to the cache this long holds up the ledger too. The next waits for chokedRest.
-	chokedRoundTrip = 100 * time.Millisecond
-	chokedRest      = time.Minute
+	// shortestRest keeps quick rehearsals from following every build.
+	shortestRest = time.Second
+	// longestRest bounds how stale a memo cache is when a failover comes.
+	longestRest = 10 * time.Second
+	// A rehearsal that makes every round trip to the cache this long holds up the ledger too. The next waits for congestedRest.
+	congestedRoundTrip = 100 * time.Millisecond
+	congestedRest      = time.Minute
 )
 
 func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
@@ -85,7 +87,7 @@ func (s *scheduler) stampAhead(ctx context.Context) {
 			continue
 		}
 		stamped = period
-		if record := s.lastLarge.Swap(nil); record != nil && !isChoked(s.cacheRoundTrips()) {
+		if record := s.lastLarge.Swap(nil); record != nil && !isCongested(s.cacheRoundTrips()) {
 			task := s.newTask()
 			task.Store = s.storeForQuestions()
 			_, _ = contain(func() (struct{}, error) { s.shard.StampAhead(ctx, task, record); return struct{}{}, nil })
@@ -94,25 +96,25 @@ func (s *scheduler) stampAhead(ctx context.Context) {
 	}
 }
 
-func isChoked(roundTrips []time.Duration) bool {
-	return !slices.ContainsFunc(roundTrips, func(trip time.Duration) bool { return trip < chokedRoundTrip })
+func isCongested(roundTrips []time.Duration) bool {
+	return !slices.ContainsFunc(roundTrips, func(trip time.Duration) bool { return trip < congestedRoundTrip })
 }
 
 // rehearseOne returns how long to rest.
 func (s *scheduler) rehearseOne(ctx context.Context, record *wire.Build) time.Duration {
-	if isChoked(s.cacheRoundTrips()) { // as by that build's own results
-		return chokedRest
+	if isCongested(s.cacheRoundTrips()) { // as by that build's own results
+		return congestedRest
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
 		defer stop()
-		for sleep(ctx, chokedRoundTrip) == nil && !isChoked(s.cacheRoundTrips()) {
+		for sleep(ctx, congestedRoundTrip) == nil && !isCongested(s.cacheRoundTrips()) {
 		}
 	}()
 	began := time.Now()
 	if err := s.query(ctx, record, func(view *query.View) error { return view.CatchUp(ctx) }); ctx.Err() != nil {
-		return chokedRest
+		return congestedRest
 	} else if err != nil {
 		slog.Warn("could not rehearse a build", "error", err)
 	}

@@ -9,14 +9,14 @@ import (
 )
 
 func TestOneSlowCacheNodeIsNoChokedLink(t *testing.T) {
-	if isChoked([]time.Duration{time.Second, time.Millisecond}) || !isChoked([]time.Duration{time.Second, chokedRoundTrip}) {
+	if isCongested([]time.Duration{time.Second, time.Millisecond}) || !isCongested([]time.Duration{time.Second, congestedRoundTrip}) {
 		t.Error("a link is choked only if the trips to all cache nodes are long")
 	}
 }
 
 func TestNoRehearsalStartsUnlessACacheNodeAnswersPromptly(t *testing.T) {
 	s := &scheduler{roster: cluster.NewRoster(cluster.Members{})} // it has no shard, so a rehearsal would panic
-	if rest := s.rehearseOne(t.Context(), &wire.Build{}); rest != chokedRest {
+	if rest := s.rehearseOne(t.Context(), &wire.Build{}); rest != congestedRest {
 		t.Errorf("it rests for %v", rest)
 	}
 }

@@ -11,8 +11,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// standingInterval is how often a leader repeats its standing, so that callers notice a silent cut.
-// Each is acknowledged, so behind a narrow link it does that as seldom as any caller bears.
+// standingInterval is how often a leader repeats its standing, so that callers notice a silent cut. Each is
+// acknowledged, so behind a narrow link it does that as seldom as any caller bears. A caller so hears several times
+// before it takes the leader for silent.
 const standingInterval, narrowStandingInterval = 500 * time.Millisecond, time.Second
 
 // standingTurns is how many groups a large farm's callers are told in, evenly apart. Told at one instant, thousands

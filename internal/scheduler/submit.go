@@ -121,7 +121,7 @@ func (t *term) respond(submitted leader.Submitted) (*wire.SubmitResponse, error)
 	case submitted.Err != nil:
 		return nil, submitted.Err
 	case refusal != nil:
-		t.tallies.refusals.Inc()
+		t.counters.refusals.Inc()
 		return &wire.SubmitResponse{RetryAfterS: int32(refusal.RetryAfter / time.Second), Reason: refusal.Reason}, nil
 	case submitted.Verdict == ledger.Stale:
 		return nil, status.Error(codes.Aborted, "a cache node restarted during the upload, or the upload is too old")

@@ -105,5 +105,5 @@ func (t *term) post(event func()) { t.events.put(event) }
 
 func (t *term) flush() {
 	t.leader.Flush()
-	t.tallies.worked(t.leader.TakeCounts())
+	t.counters.worked(t.leader.TakeCounts())
 }

@@ -75,7 +75,7 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *lead
 	})
 	go t.countBuild(record, kept.GetRuns())
 	if err == nil && whole {
-		t.tallies.waited(record.GetResult(), took-wire.Micros(kept.GetChain()))
+		t.counters.waited(record.GetResult(), took-wire.Micros(kept.GetChain()))
 	}
 	switch {
 	case status.Code(err) == codes.Unavailable, status.Code(err) == codes.Canceled: // they are lost with their owner

@@ -71,7 +71,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			if wire.ReceivePieces(stream, message, func() { heard.raise(); underWay() }) != nil {
 				return
 			}
-			s.tallies.fromBuilders.Inc()
+			s.counters.fromBuilders.Inc()
 			heard.raise()
 			quiet.Reset(fleet.QuietAfter)
 			screen(message, s.ledger.State().Protocol())
@@ -81,7 +81,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 	go func() {
 		defer hangUp()
 		b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error {
-			s.tallies.toBuilders.Inc()
+			s.counters.toBuilders.Inc()
 			return wire.SendInPieces(stream, message)
 		})
 	}()

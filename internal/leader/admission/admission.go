@@ -23,7 +23,8 @@ const (
 	maxEvaluationLine = 16
 	// maxLedgerWait is a hundred ordinary commits. Each step on a build's critical path would wait as long.
 	maxLedgerWait = time.Second
-	// maxTurn is the longest wait for a first slot. From half of it, only users with nothing in line get in.
+	// maxTurn is the longest wait for a first slot. From half of it, only users with nothing in line get in. So an
+	// accepted build's first step starts within seconds, and a client that is refused need not wait long either.
 	maxTurn = 8 * time.Second
 
 	// A line is a backlog once it has stood this long, and would take this long to drain.
@@ -43,7 +44,7 @@ type Pressure struct {
 	LedgerWait     time.Duration // of its oldest proposal
 	// The user's builds that have steps waiting for a slot, and the line that they are in.
 	WaitingBuilds   int
-	Standing, Drain time.Duration
+	Standing, Drain time.Duration // how long that line has stood, and would take to drain
 	Turn            time.Duration // until a newcomer gets a slot
 	PerTurn         time.Duration // what each user ahead of it adds to that
 }
@@ -51,8 +52,8 @@ type Pressure struct {
 // A Refusal says why, and for how long.
 type Refusal struct {
 	Reason     string
-	RetryAfter time.Duration
-	ForSlots   bool // a build that is all hits would have entered
+	RetryAfter time.Duration // whole seconds, from shortestWait to longestWait
+	ForSlots   bool          // a build that is all hits would have entered
 }
 
 // A Gate counts unfinished builds. It is not safe for concurrent use.

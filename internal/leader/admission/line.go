@@ -29,8 +29,8 @@ type Terms struct {
 // A ticket is the place in line of a build that was refused.
 type ticket struct {
 	Applicant
-	since, until time.Time
-	forSlots     bool // it was last refused for those, so a place under the limit would not let it in
+	since, until time.Time // when the build was first refused, and when the ticket expires
+	forSlots     bool      // it was last refused for those, so a place under the limit would not let it in
 }
 
 // ticketOf returns a new ticket for a build that has none, or has stayed away too long.

@@ -21,8 +21,8 @@ type Sink struct {
 	Dir   string
 
 	fs      vfs.FS
-	file    int
-	offset  int64
+	file    int   // the place in the offer of the one that is being received
+	offset  int64 // how many of its bytes have come
 	partial vfs.File
 }
 

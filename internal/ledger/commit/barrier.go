@@ -16,7 +16,8 @@ var (
 	ErrUnconfirmed = errors.New("neither every scheduler nor most cache nodes can be reached")
 )
 
-// waitLimit bounds the wait, and so the memory that abandoned calls hold.
+// waitLimit bounds the wait, and so the memory that abandoned calls hold. It is half of desertion, and a caller that
+// still waits asks again.
 const waitLimit = 5 * time.Second
 
 // An Assurance is what a barrier waits for. Each includes those before it.
@@ -35,16 +36,16 @@ const (
 
 // A Barrier holds the calls that wait for an assurance. All that arrive together share a read index.
 type Barrier struct {
-	waiters  []waiter
-	started  uint64 // read indexes
-	finished uint64
+	waiters  []waiter // in the order of their calls, each for waitLimit at most
+	started  uint64   // read indexes
+	finished uint64   // the last read index that a majority has answered
 }
 
 type waiter struct {
 	assurance Assurance
-	read      uint64 // the read index that it needs
-	index     uint64 // what was applied at the call
-	deadline  time.Duration
+	read      uint64        // the read index that it needs
+	index     uint64        // what was applied at the call
+	deadline  time.Duration // after which it fails with ErrUnconfirmed
 	done      func(error)
 }
 

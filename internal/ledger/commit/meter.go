@@ -18,8 +18,8 @@ type Backlog struct {
 type Meter struct {
 	flow              Flow
 	proposed, sent    stopwatch
-	queued, inFlight  atomic.Int64
-	oldest            atomic.Pointer[time.Time]
+	queued, inFlight  atomic.Int64              // bytes, as in Flow
+	oldest            atomic.Pointer[time.Time] // when the oldest fact that is not applied was proposed, or nil
 	commit, roundTrip prometheus.Histogram
 	sync              prometheus.Histogram
 }
@@ -82,8 +82,8 @@ func (m *Meter) Backlog(now time.Time) Backlog {
 
 // A stopwatch times how long one rising count takes to reach each value of another.
 type stopwatch struct {
-	reached    uint64
-	milestones []milestone
+	reached    uint64      // the highest value of the count that is ahead
+	milestones []milestone // its values that the other has yet to reach, in order
 }
 
 type milestone struct {

@@ -26,12 +26,12 @@ const (
 // A log is applied in order, so whatever Raft has been given delays all that follows. A Queue
 // therefore gives it a bounded number of bytes, and cuts a large fact into parts that others can pass.
 type Queue struct {
-	batches [][]byte // of small facts; the last may still grow
-	large   []largeFact
-	offset  int // how much of large[0] has gone out
+	batches [][]byte    // of small facts; the last may still grow
+	large   []largeFact // facts of over PartBytes, in order
+	offset  int         // how much of large[0] has gone out
 
-	flying []entry
-	parts  int // among those
+	flying []entry // that Next has given and that are not applied, in order
+	parts  int     // among those
 	flow   Flow
 }
 
@@ -42,7 +42,7 @@ type largeFact struct {
 
 type entry struct {
 	bytes int64
-	part  bool
+	part  bool // it holds a part of a large fact
 }
 
 // A Flow says how far one term's proposals have come.

@@ -13,7 +13,8 @@ const (
 	retryInterval = 500 * time.Millisecond
 	// upInterval is how long a witness may leave those calls unanswered and count as up.
 	upInterval = 4 * retryInterval
-	// desertion is how long most witnesses must be silent before builds end without them.
+	// desertion is how long most witnesses must be silent before builds end without them. It is long enough for cache
+	// nodes to restart, and far within the minute that builds wait for the cache.
 	desertion = 10 * time.Second
 )
 
@@ -32,9 +33,9 @@ type Witnesses struct {
 type witness struct {
 	name   string
 	reply  *wire.Attestation // the latest, or nil
-	heard  time.Duration
-	called time.Duration
-	idle   bool // it has accepted the last call
+	heard  time.Duration     // when that reply came
+	called time.Duration     // when it was last called
+	idle   bool              // it has accepted the last call
 	ticket Ticket
 }
 

@@ -98,10 +98,10 @@ type Disk struct {
 	lock      io.Closer
 	batches   uint64 // committed since the database was created
 	watermark watermark
-	stamped   bool // the database has the current version
-	wedged    bool // a commit failed inside Pebble, which may still hold its locks
-	failure   atomic.Pointer[error]
-	openings  atomic.Uint64
+	stamped   bool                  // the database has the current version
+	wedged    bool                  // a commit failed inside Pebble, which may still hold its locks
+	failure   atomic.Pointer[error] // see Failure
+	openings  atomic.Uint64         // see Openings
 
 	cacheBytes int64
 	filters    atomic.Int32 // a filterUse

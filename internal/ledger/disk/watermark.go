@@ -45,7 +45,7 @@ type watermark struct {
 	synced  uint64 // batches
 	slot    int    // the next to be written
 	pending []byte // the batches since the last sync, unless they overflow a slot
-	spilled bool
+	spilled bool   // they have overflowed, so the next sync copies nothing
 	sectors []byte // room to encode a slot
 }
 

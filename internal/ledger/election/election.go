@@ -21,11 +21,14 @@ const (
 	staggerTicks tick = 2
 	// A follower bears a silence of pauseFactor times the leader's longest pause
 	// in the last pauseMemory, and from group.Silence to maxSilenceTicks.
-	pauseFactor          = 3
-	pauseMemory     tick = 200
+	pauseFactor = 3
+	// pauseMemory is 10 s, which spans the lull between two bursts of load.
+	pauseMemory tick = 200
+	// maxSilenceTicks is 1.5 s, so that even a loaded leader is replaced within 2 s.
 	maxSilenceTicks tick = 30
 	// Over a slow link it bears delayFactor times the delay, up to maxSlowTicks.
-	delayFactor       = 4
+	delayFactor = 4
+	// maxSlowTicks is 4 s, which is less than a leader bears the silence of its followers.
 	maxSlowTicks tick = 80
 	// Behind a narrow link of its own it bears narrowTicks. A leader then bears narrowFactor times its usual silence.
 	narrowTicks  tick = 160
@@ -48,14 +51,14 @@ type Timer struct {
 	pauses   pauses
 	// slowLink is the silence that a slow link may cause, and counts until slowUntil.
 	slowLink, slowUntil tick
-	narrowUntil         tick
+	narrowUntil         tick // see ExpectStalls
 }
 
 // pauses tells a leader that is loaded, and so often late, from one that has stopped.
 type pauses struct {
 	term           uint64
-	heard          tick
-	longest, noted tick
+	heard          tick // when that term's leader last spoke
+	longest, noted tick // its longest recent pause, and when that ended
 }
 
 // limit takes the time at which a term's leader was last heard, and returns the silence to bear.

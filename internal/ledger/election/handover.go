@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// handOverTicks bounds the time for which a hand-over holds up proposals.
+	// handOverTicks bounds the time for which a hand-over holds up proposals. One takes a round trip and two syncs, so
+	// 1.5 s allow for slow disks.
 	handOverTicks tick = 30
 	// ResignedTicks is how long the others have to notice a resignation. The last leader's longer log would win any election.
 	ResignedTicks = maxSlowTicks + group.Silence

@@ -12,7 +12,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Silence is the time after which a peer is taken for gone.
+// Silence is the time after which a peer is taken for gone. Its 600 ms are six heartbeats, or four of the
+// transport's pulses, and leave a paused leader's successor over a second of the 2 s that this may cost.
 const Silence raftnode.Tick = 12
 
 // A Peer is another scheduler.
@@ -20,7 +21,7 @@ type Peer struct {
 	ID           uint64
 	Name         string
 	Votes        bool
-	Heard        raftnode.Tick
+	Heard        raftnode.Tick      // when its last message of any kind came
 	Disconnected bool               // since it was last heard
 	Standing     *wire.PeerStanding // the latest, or nil
 	Seen         raftlog.Position   // the progress in the last standing of its previous start
@@ -38,7 +39,7 @@ func (p *Peer) Revision() uint64 { return p.Standing.GetMembers().GetRevision() 
 type Group struct {
 	ID      uint64 // of this node
 	Name    string
-	Now     raftnode.Tick
+	Now     raftnode.Tick // since this node started
 	Members cluster.Members
 	Listed  *wire.MemberList // Members, for standings
 	Peers   []*Peer          // in the order of the list

@@ -41,9 +41,9 @@ type summary struct {
 type Log struct {
 	disk       *disk.Disk
 	members    *raftpb.ConfState
-	term, vote uint64
-	identity   uint64
-	applied    uint64
+	term, vote uint64          // as they are stored
+	identity   uint64          // the term of the first entry that the ledger ever had
+	applied    uint64          // the last index that the state holds
 	base       uint64          // the last index that was discarded
 	summaries  []summary       // summaries[i] is for index base+i
 	recent     []*raftpb.Entry // a suffix of the log

@@ -13,9 +13,9 @@ import (
 // confirm anything through them. That costs an election, so it is tried only when there is no leader.
 type poll struct {
 	call    func(witness string, told *wire.Attestation)
-	names   []string
+	names   []string // of the witnesses
 	began   time.Duration
-	asked   time.Duration
+	asked   time.Duration                // when they were last called
 	replies map[string]*wire.Attestation // the latest of each
 	fence   uint64                       // the term being recorded; 0 while only reading
 }

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// uploadTicks is how long a checkpoint waits for a follower that has gone silent.
+	// uploadTicks is how long a checkpoint waits for a follower that has gone silent. A minute lets it restart, and the
+	// checkpoint meanwhile keeps deleted tables on the disk.
 	uploadTicks raftnode.Tick = 1200
 	// maxPinnedBytes bounds the log that is kept for followers that are catching up.
 	maxPinnedBytes = 8 << 30
@@ -24,8 +25,8 @@ const (
 // leader's whole store, log included. To Raft that is one long append: it ends with an acknowledgement of the checkpoint's last entry.
 type catchUp struct {
 	*base
-	wanted   map[uint64]bool // by the followers for which Raft has asked
-	uploads  map[uint64]*checkpoint.Upload
+	wanted   map[uint64]bool               // by the followers for which Raft has asked
+	uploads  map[uint64]*checkpoint.Upload // by follower
 	download checkpoint.Download
 }
 

@@ -49,9 +49,13 @@ import (
 const TickInterval = raftnode.TickInterval
 
 const (
+	// heartbeatTicks is a sixth of group.Silence, so that a few late heartbeats cause no election.
 	heartbeatTicks raftnode.Tick = 2
-	quorumTicks    raftnode.Tick = 100 // after which a leader that hears no majority steps down
-	retryTicks     raftnode.Tick = 10  // after which a request is repeated
+	// A leader that hears no majority steps down after quorumTicks. The others do not wait for that, so it can be long
+	// enough for slow links.
+	quorumTicks raftnode.Tick = 100
+	// A request is repeated after retryTicks, which outlast a round trip and a sync on any usable link.
+	retryTicks raftnode.Tick = 10
 )
 
 // An Observer is told of the ledger's progress, in log order. It must not block or call the replica.

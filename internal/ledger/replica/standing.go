@@ -13,14 +13,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// lagTicks is how long a follower may trail its leader and still count as synced.
+// lagTicks is how long a follower may trail its leader and still count as synced. Under load it always trails a
+// little, and 2 s outlast a burst of results.
 const lagTicks raftnode.Tick = 40
 
 // A status is what operators are told of this node.
 type status struct {
 	caughtUp raftnode.Tick // when it last had all that the leader had applied
 	synced   bool
-	problem  string
+	problem  string // whom it waits for, or what alarm it has raised
 }
 
 // sendStandings runs when all is on disk, so a standing covers every acknowledgement sent before it.

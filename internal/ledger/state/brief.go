@@ -23,7 +23,8 @@ const (
 	FirstPeriod = PeriodsPerRetention + 1
 	// Time is recorded in steps, so that a change of leader loses little of it.
 	stepsPerPeriod = 4
-	longestStep    = time.Minute
+	// longestStep bounds that loss under a long retention time, for one small fact a minute.
+	longestStep = time.Minute
 )
 
 // Pace returns the length of a period under a retention time, and of the steps in which time is recorded.

@@ -20,8 +20,8 @@ const (
 // A preparation is the part of applying a log entry that need not wait until it is committed: decoding it, and
 // seeking its steps on the disk.
 type preparation struct {
-	data []byte
-	done chan struct{}
+	data []byte        // the log entry
+	done chan struct{} // closed once the fields below are set
 
 	facts []*wire.Fact
 	fit   bool // they are known to fit this program's protocol

@@ -19,8 +19,8 @@ const (
 // Many goroutines may read phrases, while one appends.
 type dictionary struct {
 	prefix  byte
-	phrases atomic.Pointer[[][]byte]
-	numbers map[string]uint64
+	phrases atomic.Pointer[[][]byte] // by their numbers; replaced when one is added
+	numbers map[string]uint64        // of those phrases, for the goroutine that appends
 }
 
 func (d *dictionary) load(from *disk.Disk, prefix byte) error {

@@ -53,7 +53,7 @@ var errBadEntry = errors.New("a trace entry does not decode")
 // The store that replaces this one may give its phrases other numbers.
 type codec struct {
 	disk              *disk.Disk
-	opening           uint64
+	opening           uint64 // see disk.Disk.Openings
 	builders, layouts dictionary
 }
 

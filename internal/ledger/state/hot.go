@@ -36,7 +36,7 @@ const firstSlots = 1 << 12
 // to the young. Each is an open-addressed table that is at most half full and
 // whose slots are written once, so readers need no lock.
 type hotSet struct {
-	capacity int
+	capacity int // the weight at which the young generation is full
 	seed     maphash.Seed
 	current  atomic.Pointer[generations]
 	epoch    atomic.Uint64 // counts calls of clear

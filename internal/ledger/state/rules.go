@@ -16,16 +16,16 @@ import (
 type application struct {
 	*State
 	batch      disk.Batch
-	trace      map[step.ID]*step.Entry // for every step that the facts name
-	recorded   []*step.Entry
+	trace      map[step.ID]*step.Entry        // for every step that the facts name
+	recorded   []*step.Entry                  // new entries, which become hot once the batch is committed
 	conflicts  map[string]bool                // by key
 	lists      map[content.Digest][]indexRow  // of each family and group that the facts name
 	matched    map[content.Digest]*step.Entry // what they have filed, by key
 	keys       map[string]string              // the rows of keys that they have written; "" if deleted
-	finished   []string
-	tallied    []string // the cache nodes whose rows have risen in memory
-	key, value []byte
-	err        error // the first
+	finished   []string                       // the builds that have ended, which then leave memory
+	tallied    []string                       // the cache nodes whose rows have risen in memory
+	key, value []byte                         // buffers that each result uses again
+	err        error                          // the first
 }
 
 // Apply applies the facts of the log entries up to index, in order and atomically.

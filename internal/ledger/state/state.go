@@ -30,7 +30,7 @@ type State struct {
 	codec    atomic.Pointer[codec]
 	calendar atomic.Pointer[wire.Calendar]
 	position atomic.Pointer[Position]
-	protocol atomic.Uint64
+	protocol atomic.Uint64 // as recorded, or 0 if none has been
 
 	quarantine atomic.Pointer[step.Quarantine]      // the rules, as they are tried
 	commands   atomic.Pointer[map[command][]string] // the names of the pins of each
@@ -43,20 +43,20 @@ type State struct {
 	zones    map[string]string // by cache node of that list; empty unless it is zoned
 
 	mu           sync.RWMutex
-	builds       map[string]*wire.Build // the unfinished, and those that the batch being applied has finished
-	images       map[string]*wire.PlatformImage
-	builders     map[string]*wire.BuilderSeen
-	stops        map[string]*wire.StepStopped
-	revocations  map[string]*wire.Revocation
-	usedTokens   map[string]*wire.TokenUsed
-	incarnations map[string]*wire.Receipt
-	rules        map[string]*wire.QuarantineRule
-	pins         map[string]*wire.Pin
-	members      map[string]*wire.MemberList
-	cells        map[string]*wire.CellTable
-	posts        map[string]*wire.CellPost
-	mirrors      map[string]*wire.FetchAllowed
-	dashboards   map[string]*wire.DashboardNamed
+	builds       map[string]*wire.Build          // the unfinished, and those that the batch being applied has finished
+	images       map[string]*wire.PlatformImage  // by platform
+	builders     map[string]*wire.BuilderSeen    // by name, until an admin or the cluster removes them
+	stops        map[string]*wire.StepStopped    // by step, while a build waits for it
+	revocations  map[string]*wire.Revocation     // by name
+	usedTokens   map[string]*wire.TokenUsed      // by serial number
+	incarnations map[string]*wire.Receipt        // by cache node
+	rules        map[string]*wire.QuarantineRule // of quarantine, by their keys
+	pins         map[string]*wire.Pin            // by name
+	members      map[string]*wire.MemberList     // only decidedList
+	cells        map[string]*wire.CellTable      // only the present table
+	posts        map[string]*wire.CellPost       // by cell, for each lasting epoch
+	mirrors      map[string]*wire.FetchAllowed   // only the present list
+	dashboards   map[string]*wire.DashboardNamed // only the present address
 }
 
 // New returns the state on a disk. Load comes next.

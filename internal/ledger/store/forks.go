@@ -25,7 +25,7 @@ func (e *forkError) Error() string { return e.reason }
 // Forks are the other histories that a directory keeps.
 type Forks struct {
 	disk *disk.Disk
-	dirs []string
+	dirs []string // that hold their evidence
 }
 
 // List reads the directory again.

@@ -19,9 +19,11 @@ import (
 const TickInterval = 100 * time.Millisecond
 
 const (
-	// patience is how long another must have been better placed without a break.
+	// patience is how long another must have been better placed without a break. Its 1.2 s are twice the silence that
+	// replaces a leader, so that no stall is taken for a bad place.
 	patience = 12
-	// resignTicks is how long a hand-over may take, if the others could do without one.
+	// resignTicks is how long a hand-over may take, if the others could do without one. On a sound link it takes a few
+	// milliseconds.
 	resignTicks = 4
 	// loneResignTicks is how long it may take if the others could hold an election, but only a minority is better placed.
 	loneResignTicks = 10
@@ -36,7 +38,8 @@ const (
 	// If a leader turns slow soon after its predecessor was, the work came with the lead, and would
 	// fill any link. For loadTicks, it then gives way for no reason while its link is, or just was, slow.
 	recentTicks = 50
-	loadTicks   = 6000
+	// loadTicks are ten minutes, which bounds how often such work can drive the lead round the group.
+	loadTicks = 6000
 	// memoryTicks is how long a leader's slowness makes followers more patient.
 	memoryTicks = 300
 	// copies is how many cache nodes confirm a write, and so how many may be the only ones that have a blob.

@@ -23,8 +23,8 @@ const (
 
 // A Gauge finds out whether heartbeats fill a scheduler's link. Its zero value is ready.
 type Gauge struct {
-	older, newer Sample // a second apart
-	hold, until  time.Duration
+	older, newer Sample        // a second apart
+	hold, until  time.Duration // for how long the link last counted as narrow, and until when
 	least        time.Duration // that the round trip to most cache nodes has lately been
 }
 

@@ -19,7 +19,7 @@ const (
 // A congestion tells a link that is full from one that is only long. Its zero value is ready.
 type congestion struct {
 	least, latest  time.Duration // round trips
-	sampled, until time.Time
+	sampled, until time.Time     // when latest was read, and until when the link counts as full
 }
 
 // hold returns how long messages should gather before they are packed, or 0 if they should go as they are.

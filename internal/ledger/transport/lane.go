@@ -21,8 +21,8 @@ const (
 // A lane is one connection to a member, and the messages that wait for it.
 type lane struct {
 	path   *rpc.Path
-	queue  chan *wire.LedgerMessage
-	prompt bool
+	queue  chan *wire.LedgerMessage // up to queuedMessages; nil for a cache node
+	prompt bool                     // or else it is the bulk one
 	link   congestion
 	opened atomic.Pointer[time.Time] // its latest stream
 }

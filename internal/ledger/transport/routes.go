@@ -22,14 +22,14 @@ type routes struct {
 
 // A link is the way to one member, and the news from it if it is a scheduler.
 type link struct {
-	id           uint64
-	prompt, bulk *lane // a cache node has only the first
+	id           uint64 // 0 for a cache node
+	prompt, bulk *lane  // a cache node has only the first
 	stop         context.CancelFunc
 
-	streams atomic.Uint64             // counts its prompt streams
-	heard   atomic.Pointer[time.Time] // nil after a disconnection
-	synced  atomic.Bool
-	fitness atomic.Pointer[wire.Fitness]
+	streams atomic.Uint64                // counts its prompt streams
+	heard   atomic.Pointer[time.Time]    // nil after a disconnection
+	synced  atomic.Bool                  // by its last standing
+	fitness atomic.Pointer[wire.Fitness] // the last that it has sent, or nil
 
 	calls  atomic.Int32              // that a witness has yet to answer
 	called atomic.Pointer[time.Time] // or sent a standing behind a narrow link

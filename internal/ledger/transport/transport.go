@@ -29,7 +29,8 @@ const (
 	// While the replica waits for its disk, pulses tell the others that the process is alive,
 	// so that one slow sync causes no election. They stop after maxStall, so that a stuck disk does.
 	pulseInterval = 150 * time.Millisecond
-	maxStall      = 3 * time.Second
+	// maxStall is many times the longest sync of a disk that is only busy.
+	maxStall = 3 * time.Second
 	// upInterval is six pulses, so that status shows a dead scheduler within a second.
 	upInterval = 900 * time.Millisecond
 	// quietInterval is three pulses, and less than the silence after which a leader is replaced.
@@ -60,8 +61,8 @@ type Transport struct {
 	config  Config
 	routes  atomic.Pointer[routes]
 	calls   sync.WaitGroup
-	ticked  atomic.Pointer[time.Time] // when the replica last ran
-	fitness atomic.Pointer[wire.Fitness]
+	ticked  atomic.Pointer[time.Time]    // when the replica last ran
+	fitness atomic.Pointer[wire.Fitness] // this node's own: see Announce
 }
 
 func within(moment *atomic.Pointer[time.Time], interval time.Duration) bool {

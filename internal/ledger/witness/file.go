@@ -32,9 +32,9 @@ const (
 )
 
 type record struct {
-	term     uint64
+	term     uint64 // the highest that it has recorded, which fences earlier leaders
 	position raftlog.Position
-	revision uint64
+	revision uint64 // of the list of members
 	ledger   raftlog.Identity
 }
 

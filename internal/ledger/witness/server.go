@@ -43,7 +43,7 @@ type Server struct {
 	// Members, if set, returns the newest list that the node has heard of.
 	Members func() cluster.Members
 
-	incarnation uint64
+	incarnation uint64 // random, and new at each start
 
 	mu         sync.Mutex
 	file       file

@@ -14,11 +14,14 @@ import (
 
 // Bounds of the pause before asking a leader that has just answered UNAVAILABLE.
 const (
+	// firstRepeatPause is about one commit, since a leader that is just starting is often ready by then.
 	firstRepeatPause = 5 * time.Millisecond
-	maxRepeatPause   = 250 * time.Millisecond
+	// maxRepeatPause adds little to a failover, and bounds what thousands of waiting callers ask.
+	maxRepeatPause = 250 * time.Millisecond
 )
 
-// quietWait is how long a caller waits for a leader before it is told why there is none.
+// quietWait is how long a caller waits for a leader before it is told why there is none. An ordinary election ends
+// sooner, and needs no explaining.
 const quietWait = 2 * time.Second
 
 // OnProblem has tell called, once for each, with the reasons that schedulers give while a call waits for a leader.

@@ -22,7 +22,8 @@ const (
 
 	// A detour avoids the queue if the direct round trip is queueFactor times its own, and leastQueue more.
 	queueFactor = 8
-	leastQueue  = 200 * time.Millisecond
+	// leastQueue is far above a delayed acknowledgement, which can take 40 ms.
+	leastQueue = 200 * time.Millisecond
 	// A slow link that drops packets before its round trip reaches shortQueue shows no queue to compare.
 	shortQueue = 500 * time.Millisecond
 )

@@ -34,7 +34,9 @@ const (
 
 	keptDeaths = 16
 	// A build counts as worked on for one or two periods.
-	period       = 2 * time.Second
+	period = 2 * time.Second
+	// lookInterval is short because a build can fill the memory within a fraction of a second, and a death leaves no
+	// time to write.
 	lookInterval = 20 * time.Millisecond
 	// While no build is being worked on, a death could blame none.
 	idleInterval = 500 * time.Millisecond
