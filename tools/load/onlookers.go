@@ -61,7 +61,13 @@ func (b *benchmark) lookOn(ctx context.Context, done <-chan struct{}) error {
 			} else if err == nil {
 				unfinished, err = b.newestBuilds(ctx, "accepted")
 			}
-			for _, page := range []string{"", "queue", "builders", "caches"} {
+			open := []string{"", "queue", "builders", "caches", "usage"}
+			for _, ids := range [][]string{finished, unfinished} {
+				if len(ids) > 0 {
+					open = append(open, "builds/"+ids[0])
+				}
+			}
+			for _, page := range open {
 				pages.Go(func() error { return get(ctx, dashboard+page) })
 			}
 		}

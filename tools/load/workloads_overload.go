@@ -15,8 +15,8 @@ const overloadFactor = 2
 // runOverload takes --rate for the capacity. It plays a day at that rate, and then one at twice the rate that ends in
 // a calm at half of it. Those that are refused give up, so the calm shows when the schedulers have recovered.
 func runOverload(ctx context.Context, b *benchmark) error {
-	capacity, usual, calm := b.rate, b.builds/3, b.builds/12
-	if calm == 0 {
+	capacity, usual, calm := b.rate, b.builds/6, (b.builds+23)/24
+	if b.builds < 12 {
 		return errors.New("an overload needs at least 12 builds")
 	}
 	history := b.history(usual + b.builds + calm)
