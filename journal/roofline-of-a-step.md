@@ -58,3 +58,15 @@ I expected that the kernel's priorities would let urgent steps pass the bulk. Me
 
 What one urgent step gained, the next lost in staging, so neither was kept. Lowering the threads that stage the bulk was not tried: each collection would have to wait for such a thread, and the file server with it.
 Only [sealing](sealing-ahead.md#when-the-text-is-the-same) had work that could be left out.
+
+Most of the compile's time beyond its duration later proved to be the fake tool's own. Go sleeps in `epoll_wait`, which the kernel lets overrun by 0.1% of the time, and by 0.5% at any niceness above 0. With no sandbox, a compile of 20 s took 23 ms too long, and 104 ms at niceness 6.
+
+Two smaller waits were the builder's. These figures are from one core, with a tree of 40,000 files and a store in memory.
+
+| change | measure, ms | before | after |
+| --- | --- | --- | --- |
+| Keep two of Go's threads free of the FUSE server's readers. With three threads, the readers could hold all of them until the runtime's monitor took one back, after 10 to 20 ms. | a warm generator's staging; two means of 40 runs | 8.5; 9.2 | 4.2; 4.4 |
+| Seal a long generator's sample 100 ms after its start, and not at once | from the start to the generator's first command; the median of 8 runs | 10 | 3 |
+| | the same, in a builder's first run | 127 | 10 |
+
+The two further threads cost about 0.3 ms of CPU in each of those runs.

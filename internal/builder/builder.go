@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -38,9 +37,6 @@ import (
 
 // cachePatience is how long a step waits for the cache before its lease is handed back.
 const cachePatience = 30 * time.Second
-
-// minThreads leaves threads for the network beside those that hold a turn. Go would make it wait 10 ms for each message.
-const minThreads = 3
 
 // ErrNoGuard reports a builder that refuses to join.
 var ErrNoGuard = errors.New("refusing to join, since it cannot guard its steps")
@@ -104,7 +100,6 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	defer watched.Close()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	runtime.GOMAXPROCS(max(priority.Processors, minThreads))
 	roster := cluster.OpenRoster(config)
 	link, err := failover.FollowRoster(config.Credential, roster, config.SiteCache.Name)
 	if err != nil {

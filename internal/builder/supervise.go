@@ -86,7 +86,7 @@ func (b *builder) openRunner(ctx context.Context) (*runner, error) {
 	if config.Dir, err = os.MkdirTemp(config.Dir, runnerPrefix); err != nil {
 		return nil, err
 	}
-	executor, err := execute.Open(config)
+	executor, err := openExecutor(config)
 	if err != nil {
 		remove(config.Dir)
 		return nil, err

@@ -29,6 +29,8 @@ const (
 	leastSampleBytes = 2 << 20
 	// sampleInterval keeps a storm of generators that have no sample yet from storing one each.
 	sampleInterval = time.Minute
+	// headStart is how long a long generator has the processors to itself, so that sealing does not delay its start.
+	headStart = 100 * time.Millisecond
 	// A sample may end with the generator's views.Habit, under a name that no recipe has.
 	habitName      = step.HabitName
 	mostHabitBytes = 16 << 20
@@ -67,6 +69,13 @@ func (e *Executor) warmUp(
 func (e *Executor) sealSample(
 	ctx context.Context, sample content.Mount, inputs *trees.Inputs, isLong bool,
 ) *outputs.Rehearsal {
+	if isLong {
+		select {
+		case <-time.After(headStart):
+		case <-ctx.Done():
+			return nil
+		}
+	}
 	s := e.samples
 	if _, known := s.known.Get(sample.Node.Digest); known && !isLong || !isSampleSize(sample.Node.Size) ||
 		!s.sealing.TryAcquire(1) && (!isLong || s.sealing.Acquire(ctx, 1) != nil) {
