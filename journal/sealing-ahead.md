@@ -31,3 +31,10 @@ Checking that the step wrote nothing but its recipe would have been simpler, but
 `TestARehearsalServesOnlyIfTheRunLeftTheSame` has 14 cases.
 
 **Outputs.** A builder with one core now copies a step's outputs to its own cache after the upload, where it did so beside the packing. That is a few milliseconds for each megabyte [while pages are dear](fresh-pages.md), and is unmeasured.
+
+## Its receipts serve too
+
+With the rehearsal taken as the seal, the farm's sealing fell from 73 to 10 ms, but its storing rose from 18 to 44. That store wrote nothing. It asked three owners about each page that the same builder had stored seconds before, which is a request to every cache node, on a core that was still clearing the generator away. That work had probably been hidden in the long seal before.
+
+So the rehearsal keeps its upload's receipts, and the report carries those. They are like the first receipts of a long upload: the ledger refuses them if a node has restarted or the period has passed, and the builder then uploads as usual. A log is uploaded by itself, and its receipts are added.
+The rehearsal now also stores the directories that merging the inputs has made, which only the real upload did.

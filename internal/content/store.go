@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 )
 
@@ -42,6 +43,16 @@ type Upload struct {
 	Receipts []Receipt // one for each cache node that was relied on
 	Trees    []Digest  // the directories and recipes that were not yet known to be whole, if marks would help
 	Backdate Period    // as in its Terms
+}
+
+// JoinUploads returns the evidence of two uploads with the same Terms as one. That fails if a node has restarted between
+// them, or if the first relied on a lone node that has since gained a peer: the sum would hide that it made one copy.
+func JoinUploads(first, second *Upload) (_ *Upload, ok bool) {
+	receipts, consistent := MergeReceipts(slices.Concat(first.Receipts, second.Receipts))
+	return &Upload{
+		Sent: first.Sent + second.Sent, Receipts: receipts, Trees: slices.Concat(first.Trees, second.Trees),
+		Backdate: second.Backdate,
+	}, consistent && (len(first.Receipts) != 1 || len(receipts) == 1)
 }
 
 // A Receipt counts only while its incarnation is the node's current one: a node

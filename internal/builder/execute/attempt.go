@@ -433,12 +433,12 @@ func (a *Attempt) Store(ctx context.Context) (err error) {
 	if a.workspace != nil {
 		roots = append(roots, a.Observed.Record)
 	}
-	upload := a.executor.config.Store.Upload
-	if a.rerun { // perhaps for bytes that were lost below a tree that the cache takes to be whole
-		upload = a.executor.config.Store.UploadThoroughly
-	}
 	return untilFull(func() error {
-		a.Upload, err = upload(ctx, &a.result.Bundle, roots)
+		if a.rerun { // perhaps for bytes that were lost below a tree that the cache takes to be whole
+			a.Upload, err = a.executor.config.Store.UploadThoroughly(ctx, &a.result.Bundle, roots)
+		} else {
+			a.Upload, err = a.executor.upload(ctx, a.result, roots)
+		}
 		return err
 	})
 }

@@ -1,9 +1,11 @@
 package execute
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,5 +118,84 @@ func TestALongGeneratorThatRepeatsItsTextTakesItsRehearsal(t *testing.T) {
 	}
 	if kept, _ := r.samples.known.Get(mounts[1].Node.Digest); &kept[0] != &text[0] {
 		t.Error("the recipe was read and sealed again")
+	}
+}
+
+// A receiptStore gives each upload a receipt of each of its nodes, and notes the roots.
+type receiptStore struct {
+	content.Store
+	incarnations map[string]uint64
+	uploads      [][]content.Ref
+}
+
+func (s *receiptStore) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	upload, err := s.Store.Upload(ctx, bundle, roots)
+	for node, incarnation := range s.incarnations {
+		upload.Receipts = append(upload.Receipts, content.Receipt{Node: node, Incarnation: incarnation})
+	}
+	s.uploads = append(s.uploads, roots)
+	return upload, err
+}
+
+func TestARecipeThatItsRehearsalHasStoredIsNotUploadedAgain(t *testing.T) {
+	r := newRig(t, 1<<30)
+	// No store holds the directory "merged", which the recipe names.
+	inputs, err := r.trees.Load(t.Context(), []content.Mount{
+		r.mount("src", files{"f": "first"}), {Path: "merged/g", Node: r.node("second")},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, upper, log := manySteps("./merged"), t.TempDir(), r.node("a log").Ref
+	if err := os.WriteFile(upper+"/out", []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	type nodes = map[string]uint64
+	for name, c := range map[string]struct {
+		before, after nodes
+		logs, serves  bool
+		receipts      int
+	}{
+		"alone":               {nodes{"a": 1, "b": 1}, nodes{"c": 1}, false, true, 2},
+		"with a log":          {nodes{"a": 1, "b": 1}, nodes{"b": 1, "c": 1}, true, true, 3},
+		"on a lone node":      {nodes{"a": 1}, nodes{"a": 1}, true, true, 1},
+		"after a restart":     {nodes{"a": 1, "b": 1}, nodes{"a": 1, "b": 2}, true, false, 0},
+		"after a second node": {nodes{"a": 1}, nodes{"a": 1, "b": 1}, true, false, 0},
+	} {
+		store := &receiptStore{Store: r.store, incarnations: c.before}
+		r.config.Store = store
+		source := outputs.Source{
+			Upper: upper, Lower: inputs.Root, Inputs: inputs, Store: r.store, Trees: r.trees, Blobs: r.blobs, Turns: r.turns,
+		}
+		sample := content.Mount{Path: "out", Node: r.node(text)}
+		r.warmUp(t.Context(), sample, inputs, true, func(rehearsal *outputs.Rehearsal) { source.Rehearsal = rehearsal })
+		if _, stored := r.store.Get(inputs.Root.Find("merged").Digest); !stored {
+			t.Fatal("the rehearsal has left out a directory that its recipe names")
+		}
+		result, err := outputs.Collect(t.Context(), source, []step.Output{{Name: "out", Path: "out", Recipe: true}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		roots := []content.Ref{result.Outputs[0].Ref}
+		if c.logs {
+			roots = append(roots, log)
+		}
+		store.incarnations = c.after
+		for _, serves := range []bool{c.serves, false} { // the second is for receipts that the ledger has refused
+			store.uploads = nil
+			upload, err := r.upload(t.Context(), result, roots)
+			want, receipts := roots, len(c.after)
+			if serves {
+				want, receipts = roots[1:], c.receipts
+			}
+			var last []content.Ref
+			if len(store.uploads) > 0 {
+				last = store.uploads[len(store.uploads)-1]
+			}
+			if err != nil || !slices.Equal(last, want) || len(upload.Receipts) != receipts {
+				t.Errorf("%s: got %v and %v after uploading %v, want %d receipts and %v",
+					name, upload, err, store.uploads, receipts, want)
+			}
+		}
 	}
 }

@@ -22,8 +22,8 @@ import (
 // while the generator runs, which fills its seal.Memory.
 //
 // Beside a long generator it does so each time, among the new inputs, and stores the outcome. If the generator then
-// writes much the same, its pages are already made, and in the cache. If it writes just the same, that seal serves.
-// See journal/sealing-ahead.md.
+// writes much the same, its pages are already made, and in the cache. If it writes just the same, that seal serves,
+// and so do its receipts. See journal/sealing-ahead.md.
 const (
 	// leastSampleBytes take a few tens of milliseconds to seal.
 	leastSampleBytes = 2 << 20
@@ -61,8 +61,33 @@ func (e *Executor) warmUp(
 	rehearsal := e.sealSample(ctx, sample, inputs, isLong)
 	if take(rehearsal); rehearsal != nil && isLong {
 		rehearsal.Bundle.Fresh, rehearsal.Bundle.Bulk = true, true
-		_, _ = e.config.Store.Upload(ctx, &rehearsal.Bundle, []content.Ref{rehearsal.Sealed.Ref})
+		if upload, err := e.config.Store.Upload(ctx, &rehearsal.Bundle, []content.Ref{rehearsal.Sealed.Ref}); err == nil {
+			rehearsal.Stored.Store(upload)
+		}
 	}
+}
+
+// upload makes the roots of a result durable. A recipe that its rehearsal has stored needs no further question, since
+// the ledger judges the age of those receipts as it does any others'. They serve only once, for it may refuse them.
+func (e *Executor) upload(ctx context.Context, result *outputs.Result, roots []content.Ref) (*content.Upload, error) {
+	var early *content.Upload
+	if result.Rehearsal != nil {
+		early = result.Rehearsal.Stored.Swap(nil)
+	}
+	if early == nil {
+		return e.config.Store.Upload(ctx, &result.Bundle, roots)
+	}
+	rest := slices.DeleteFunc(slices.Clone(roots), func(root content.Ref) bool { return root == result.Rehearsal.Sealed.Ref })
+	if len(rest) == 0 {
+		return early, nil
+	}
+	late, err := e.config.Store.Upload(ctx, &result.Bundle, rest)
+	if err != nil {
+		return nil, err
+	} else if both, ok := content.JoinUploads(early, late); ok {
+		return both, nil
+	}
+	return e.config.Store.Upload(ctx, &result.Bundle, roots)
 }
 
 // sealSample may return nil. Only beside a long step does it wait for its turn.

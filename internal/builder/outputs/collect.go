@@ -44,6 +44,7 @@ type Result struct {
 	Changes   Changes        // with the reports
 	Consulted []observe.Look // by the builder: the result depends on these too, even if the step never looked
 
+	Rehearsal     *Rehearsal         // if it has served as one of Outputs
 	LargestRecipe RecipeFile         // of those that the step wrote
 	Listing       *content.Directory // only from CollectAction: its one output
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"path"
 	"reflect"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -21,7 +22,9 @@ import (
 // A Rehearsal is the seal of a text that a generator is expected to write.
 type Rehearsal struct {
 	Sealed content.Node
-	Bundle content.Bundle
+	Bundle content.Bundle // all below Sealed that may not be durable yet
+	// Stored is set once Bundle has been uploaded.
+	Stored atomic.Pointer[content.Upload]
 
 	files  sampleFiles
 	image  *content.Node
@@ -40,6 +43,9 @@ func Rehearse(
 	sealer.Memory, sealer.Image = memory, r.image
 	if r.Sealed, _, err = sealer.Seal(ctx, file.Path); err != nil {
 		return nil, err
+	}
+	for _, directory := range inputs.Merged {
+		r.Bundle.Add(directory.Blob())
 	}
 	r.usable = r.files.located == 1 && !recipe.IsSealed(file.Text) // which would have to be verified
 	return r, nil
@@ -65,7 +71,7 @@ func (c *collector) adoptRehearsal(ctx context.Context, path string) (bool, erro
 			return false, nil
 		}
 	}
-	c.usesInputDirectory = true
+	c.result.Rehearsal = r
 	if len(r.files.Text) > len(c.result.LargestRecipe.Text) {
 		c.result.LargestRecipe = r.files.RecipeFile
 	}
