@@ -54,3 +54,12 @@ The budget alone was spent on a sound node's read, and the slow node then kept i
 Counting received bytes had not helped before, probably because a connection brings none in order while it waits for a lost packet. Packets that come ahead of their turn now count too.
 That did not end the second message under BBR, which overruns this queue. As it is gone under CUBIC, I take those for connections that really are silent for 1.5 s, but I did not capture packets.
 A download that outlives its lease was not built. It could save only what is left above 1.11.
+
+## The builders that could reach the cache after all
+
+My guess above, that those connections were silent, was mostly wrong. I printed what the kernel had received in each of the last ticks, whenever a builder said that it could not reach the cache. In four of seven cases every tick had brought 3 to 14 KB. The monitor asked for 16 KB in one tick, so that the answers to probes would not count.
+
+It now asks for one packet's worth from any one node, which no number of nodes' pulses can add up to. It also looks while only a probe is late, since a cancelled read may still be ahead of that.
+
+With 16 builders and three links of 10 Mbit/s under BBR, the message came 7 times in 50 s before, and 0 and 1 times in two runs after. What is left is a builder whose first packets are all lost, so that it really hears nothing for 1.5 s.
+The node's kernel still acknowledges its probes then. I did not count that as a sign of life, because a proxy that has stopped forwarding does the same.

@@ -72,15 +72,16 @@ func (b *builder) judge(ctx context.Context) {
 }
 
 // watchLinks returns a function that tells the monitor what the kernel has seen. It looks at the connection to each
-// cache node only while a transfer is in doubt.
+// cache node only while a transfer or a probe is in doubt.
 func (b *builder) watchLinks(store *cache.Client) func(doubtful bool) {
-	var last int64
+	var last map[string]int64
 	return func(doubtful bool) {
 		b.monitor.SawRoundTrip(b.link.RoundTrip())
-		var received int64
-		if doubtful {
-			if received = store.Received(); last > 0 {
-				b.monitor.SawBytes(received - last)
+		var received map[string]int64
+		if doubtful || b.monitor.AwaitsProbe() {
+			received = store.Received()
+			for node, before := range last {
+				b.monitor.SawBytes(received[node] - before)
 			}
 		}
 		last = received

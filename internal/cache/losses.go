@@ -24,10 +24,11 @@ func (n *node) arrived() int64 {
 	return bytes + early*packetBytes
 }
 
-// Received is a measure of the bytes that the present connections to the nodes have brought.
-func (c *Client) Received() (bytes int64) {
+// Received is a measure of the bytes that the present connection to each node has brought, by the node's name.
+func (c *Client) Received() map[string]int64 {
+	bytes := map[string]int64{}
 	for _, n := range c.latest.Load().all.nodes {
-		bytes += n.arrived()
+		bytes[n.name] = n.arrived()
 	}
 	return bytes
 }

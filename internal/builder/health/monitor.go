@@ -40,6 +40,8 @@ const (
 	ampleRate, trickleRate = 32 << 20, 4 << 20
 	// minFileBytes is what a small file counts as, since it takes as long.
 	minFileBytes = 16 << 10
+	// packetBytes is less than one full packet, and more than a node's answers to probes and pulses in a tick.
+	packetBytes = 1000
 
 	// A builder that has given steps back has nothing left to be slow at. So it stays
 	// impaired for a time, which doubles while that recurs within relapseTicks.
@@ -128,6 +130,13 @@ func (m *Monitor) InDoubt() bool {
 	return max(m.age(Fetch), m.age(Upload)) >= doubtfulTicks
 }
 
+// AwaitsProbe reports whether a probe has lasted for a whole tick.
+func (m *Monitor) AwaitsProbe() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.age(Probe) > 0
+}
+
 // Overloaded notes that the machine has far more threads to run than processors.
 func (m *Monitor) Overloaded() {
 	m.mu.Lock()
@@ -152,12 +161,12 @@ func (m *Monitor) SawRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// SawBytes notes what the kernel has had from the cache nodes since the last call. On a slow link, that is long
-// before a file has come. Probes alone bring less than a small file.
+// SawBytes notes what the kernel has had from one cache node since the last Tick. On a full link, that is long before
+// a file has come, or the answer to a probe that waits behind it.
 func (m *Monitor) SawBytes(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if bytes >= minFileBytes {
+	if bytes >= packetBytes {
 		m.flowsUntil = m.tick + overdueTicks
 	}
 }

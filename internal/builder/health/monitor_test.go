@@ -168,6 +168,7 @@ func TestABuilderWithASoundLinkTakesNoBlameForSlowProbes(t *testing.T) {
 	}{
 		"it is starved":               {time.Millisecond, 0, nil, ""},
 		"the cache's links are full":  {time.Millisecond, minFileBytes, []Operation{Fetch, Probe}, ""},
+		"it gets little of those":     {time.Millisecond, 1448, []Operation{Fetch, Probe}, ""},
 		"its own link is full":        {time.Second, minFileBytes, []Operation{Fetch, Probe}, slow},
 		"it has no scheduler":         {0, 0, nil, slow},
 		"only one cache node answers": {time.Millisecond, 200, []Operation{Probe}, "it cannot reach the cache"},
