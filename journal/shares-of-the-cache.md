@@ -37,6 +37,8 @@ That alone was not enough. Of three users, let one have its third already. A flo
 
 New builds are judged without the room that is kept for accepted ones, and accepted builds with it. So a user is refused some time before any of that user's builds fails.
 
+Judging a large blob piece by piece brought a regression: the only user of empty disks of 100 MiB could no longer put a file of 88, which 0.9 took because it judged only the start. Such a file may now end in the kept room, as far as that user's accepted builds could go. With a second user, each piece is still judged as before.
+
 **What no rule can give.** A user who is alone may fill the cache, and the others cannot all fill their shares after a flood. [Here is the proof](bugs/shares-already-taken.md).
 I also thought of dropping a flood's third copies, which no promise needs. That frees a third of its room, where a newcomer needs half.
 

@@ -140,9 +140,11 @@ type charge struct {
 	accounts *accounts
 	user     string
 	stamp    content.Period
-	judge    func(tally *shares.Tally, user string, bytes int64, room shares.Room) shares.Verdict // nil takes all
 	blobs    []additions.Blob
 	bytes    int64
+
+	// judge decides whether the write may begin, and judgeRest whether a large blob may go on. nil takes all.
+	judge, judgeRest func(tally *shares.Tally, user string, bytes int64, room shares.Room) shares.Verdict
 }
 
 // begin notes a blob that the node lacks. Its user is remembered at once, since a peer may list it as soon as it is there.
@@ -203,6 +205,7 @@ func (c *charge) metered(digest content.Digest, fill func(chunk.Writer) error) f
 		if err := c.add(0, func() error { return nil }); err != nil {
 			return err
 		}
+		c.judge = c.judgeRest
 		return fill(meteredWriter{w, c})
 	}
 }

@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
@@ -44,6 +46,27 @@ func TestANearlyFullNodeKeepsItsRoomForAcceptedBuilds(t *testing.T) {
 			t.Errorf("a new build's source of %d bytes: %v", tr.root.Size, err)
 		}
 		tr.upload(t, client)
+	}
+}
+
+func TestALoneUsersFileMayEndInTheKeptRoom(t *testing.T) {
+	t.Parallel()
+	// The last 5% are the reserve, and the 10% before those are kept.
+	for reached, want := range map[uint64]error{88: nil, 95: cache.ErrFull} {
+		f := newFarmOn(t, 3, func() vfs.FS {
+			percent := new(atomic.Uint64)
+			return fillingDisk{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "partial") {
+					percent.Store(reached)
+				}
+				return nil
+			})), percent}
+		})
+		file := newTree(noise(1, 4*chunk.Bytes))
+		_, err := f.client(patient).Upload(cache.RefusedWhenFull(t.Context()), file.bundle, []content.Ref{file.root})
+		if !errors.Is(err, want) {
+			t.Errorf("a file that fills the disks to %d%%: got %v, want %v", reached, err, want)
+		}
 	}
 }
 

@@ -23,9 +23,10 @@ type writeRequest interface {
 // chargeFor begins the charge of a write, and returns the present period too.
 func (n *node) chargeFor(ctx context.Context, request writeRequest) (*charge, content.Period) {
 	period, stamp := n.stampFor(request.GetBackdate())
-	c := &charge{accounts: n.accounts, stamp: stamp, judge: (*shares.Tally).ForAcceptedBuild}
+	c := &charge{accounts: n.accounts, stamp: stamp}
+	c.judge, c.judgeRest = (*shares.Tally).ForAcceptedBuild, (*shares.Tally).ForAcceptedBuild
 	if request.GetRefusable() {
-		c.judge = (*shares.Tally).ForNewBuild
+		c.judge, c.judgeRest = (*shares.Tally).ForNewBuild, (*shares.Tally).ForRestOfBlob
 	}
 	c.user = string(request.GetUser())
 	if caller := rpc.Caller(ctx); caller.Role == trust.RoleUser || caller.Role == trust.RoleAdmin && c.user == "" {

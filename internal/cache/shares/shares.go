@@ -81,6 +81,16 @@ func (t *Tally) ForNewBuild(user string, bytes int64, room Room) Verdict {
 	return Taken
 }
 
+// ForRestOfBlob judges the later pieces of a large blob that ForNewBuild has let begin. A lone user may finish it in
+// the kept room, as far as that user's accepted builds could go.
+func (t *Tally) ForRestOfBlob(user string, bytes int64, room Room) Verdict {
+	verdict := t.ForNewBuild(user, bytes, room)
+	if alone := user != "" && t.byUser[user] == t.total; verdict == NoRoom && alone {
+		return t.ForAcceptedBuild(user, bytes, room)
+	}
+	return verdict
+}
+
 // ForAcceptedBuild judges the bytes of a build that has been accepted, which may use the kept room.
 // A lone user leaves half of that to whoever comes next.
 func (t *Tally) ForAcceptedBuild(user string, bytes int64, room Room) Verdict {
