@@ -45,8 +45,9 @@ type Upload struct {
 	Backdate Period    // as in its Terms
 }
 
-// JoinUploads returns the evidence of two uploads with the same Terms as one. That fails if a node has restarted between
-// them, or if the first relied on a lone node that has since gained a peer: the sum would hide that it made one copy.
+// JoinUploads returns the evidence of two uploads with the same Terms as one. That fails if a node has restarted
+// between them. It also fails if the first relied on a lone node that has since gained a peer, since the sum would
+// hide that the first made one copy.
 func JoinUploads(first, second *Upload) (_ *Upload, ok bool) {
 	receipts, consistent := MergeReceipts(slices.Concat(first.Receipts, second.Receipts))
 	return &Upload{

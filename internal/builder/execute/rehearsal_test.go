@@ -128,7 +128,9 @@ type receiptStore struct {
 	uploads      [][]content.Ref
 }
 
-func (s *receiptStore) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+func (s *receiptStore) Upload(
+	ctx context.Context, bundle *content.Bundle, roots []content.Ref,
+) (*content.Upload, error) {
 	upload, err := s.Store.Upload(ctx, bundle, roots)
 	for node, incarnation := range s.incarnations {
 		upload.Receipts = append(upload.Receipts, content.Receipt{Node: node, Incarnation: incarnation})

@@ -77,7 +77,8 @@ func (e *Executor) upload(ctx context.Context, result *outputs.Result, roots []c
 	if early == nil {
 		return e.config.Store.Upload(ctx, &result.Bundle, roots)
 	}
-	rest := slices.DeleteFunc(slices.Clone(roots), func(root content.Ref) bool { return root == result.Rehearsal.Sealed.Ref })
+	isStored := func(root content.Ref) bool { return root == result.Rehearsal.Sealed.Ref }
+	rest := slices.DeleteFunc(slices.Clone(roots), isStored)
 	if len(rest) == 0 {
 		return early, nil
 	}
