@@ -18,6 +18,8 @@ const (
 	blindBlobs = 64
 	// So many files go unasked whatever their size.
 	blindFiles = 8
+	// blindTreeBytes bounds fresh trees that go unasked however many they are. A rebuild begins with about 300 KB.
+	blindTreeBytes = 1 << 20
 	// lookAhead is how many trees a question may name, to cover levels that it has not come to.
 	lookAhead = 64
 )
@@ -204,7 +206,7 @@ func (u *upload) send(ctx context.Context) error {
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 	// A step's few output files are nearly always new, and a node asks for a large one's bytes only if it lacks them.
 	// So are the directories that an evaluator has merged, which are many and small.
-	areMerged := u.bundle.Fresh && len(u.trees) == len(u.pending) && sizeOf(u.pending) <= blindBytes
+	areMerged := u.bundle.Fresh && len(u.trees) == len(u.pending) && sizeOf(u.pending) <= blindTreeBytes
 	blind := !u.thorough && (isLight(u.pending) || len(u.trees) == 0 && len(u.pending) <= blindFiles || areMerged)
 	turns := newRamp()
 	return inParallel(ctx, len(batches), func(ctx context.Context, index int) error {

@@ -67,7 +67,7 @@ func TestMissingBlobsAreListedAndNotRemembered(t *testing.T) {
 func TestManyFreshTreesGoUnaskedWhileTheyAreSmall(t *testing.T) {
 	t.Parallel()
 	client := newFarm(t, 3).client(patient)
-	for count, sentAgain := range map[int]int{200: 200, 2000: 0} {
+	for count, sentAgain := range map[int]int{2000: 2000, 6000: 0} {
 		bundle := &content.Bundle{Fresh: true}
 		var roots []content.Ref
 		for i := range count {
