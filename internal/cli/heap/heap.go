@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // uncollectedBytes is more than a client allocates for an ordinary build.
@@ -34,11 +35,17 @@ var PostponeCollection = sync.OnceFunc(func() {
 // slowExitBytes take the kernel about 10 ms to free.
 const slowExitBytes = 64 << 20
 
-// ReleaseGarbage gives a large heap's garbage back while the command waits for the cluster. Otherwise that is
-// done when the process exits, and whoever started it waits.
+// longWait is so long that a collection, of about 10 ms, is nothing beside it.
+const longWait = 2 * time.Second
+
+// ReleaseGarbage gives the heap's garbage back while the command waits for the cluster. Otherwise that is
+// done when the process exits, and whoever started it waits. A small heap is left alone unless the wait is long.
+// The collector then runs as usual, so the events of a large build do not pile up either.
 func ReleaseGarbage() {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	delay := longWait
 	if metrics.Read(heap); heap[0].Value.Uint64() > slowExitBytes {
-		go debug.FreeOSMemory()
+		delay = 0
 	}
+	time.AfterFunc(delay, debug.FreeOSMemory)
 }
