@@ -47,11 +47,11 @@ type Request struct {
 	AcceptedIndex     uint64                    // entries after this one were run while the build waited
 	LapsedIndex       uint64                    // of the last lapse that it caused, or 0
 	Period            content.Period            // of its acceptance
-	Brief, AllStamped bool                      // as in retain.Season
+	Brief, AllStamped bool                      // as in retain.Retention
 	Restored          bool                      // it was accepted by another cluster
 	Images            map[string]content.Digest // by platform
 	AuditShare        float64                   // of its hits, to offer in Result.Audits
-	Told              map[step.ID]bool          // steps whose failure a client has heard of
+	ReportedFailures  map[step.ID]bool          // steps whose failure a client has heard of
 	HeedsLapseMark    bool                      // see step.LapseMark
 	OutputRoutes      map[string]string         // of a guess: see graph.Config
 }
@@ -164,13 +164,13 @@ type Build struct {
 func NewBuild(request Request, memo *Memo, world World) *Build {
 	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
 	b.lapsable, b.images = map[step.ID]*step.Entry{}, request.Images
-	config, season := request.Config(world), memo.seasonOf(&request)
-	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
-	config.Outlines, config.AllStamped = memo.Matches, season.AllStamped
+	config, retention := request.Config(world), memo.retentionOf(&request)
+	config.AuditShare, config.Policy, config.RunsSteps = request.AuditShare, policy{b}, true
+	config.Outlines, config.RetainedFor, config.AllStamped = memo.Matches, retention.Period, retention.AllStamped
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)
 	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)
-	b.keeper = retain.NewKeeper(request.Recipe, season, allSoFar(config), b.graph, b.loader, memo.retained, world)
+	b.keeper = retain.NewKeeper(request.Recipe, retention, allSoFar(config), b.graph, b.loader, memo.retained, world)
 	return b
 }
 
@@ -553,7 +553,7 @@ func (b *Build) storeMatches(ctx context.Context) (content.Ref, error) {
 }
 
 func (b *Build) trusts(id step.ID, entry *step.Entry) bool {
-	if b.request.Told[id] && entry.Index > b.request.AcceptedIndex { // another build has had more luck since
+	if b.request.ReportedFailures[id] && entry.Index > b.request.AcceptedIndex { // another build has had more luck since
 		return false
 	}
 	return !b.mustCheck(id, entry) && !b.keeper.IsLost(entry.ID)
@@ -572,5 +572,5 @@ func (p policy) Hot(id step.ID) *step.Entry                 { return p.world.Hot
 func (p policy) Accepts(id step.ID, entry *step.Entry) bool { return p.trusts(id, entry) }
 
 func (p policy) AcceptsAll() bool {
-	return len(p.request.Told) == 0 && !p.request.Check && !p.keeper.HasLost()
+	return len(p.request.ReportedFailures) == 0 && !p.request.Check && !p.keeper.HasLost()
 }

@@ -198,7 +198,7 @@ func judgeHitsAfter(t *testing.T, earlier int) {
 	t.Run("told of a failure", func(t *testing.T) {
 		f, compile := warm(t)
 		told := map[step.ID]bool{compile.ID: true}
-		f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AcceptedIndex, r.Told = 0, told })
+		f.build(commit, inPeriod(1), func(r *evaluator.Request) { r.AcceptedIndex, r.ReportedFailures = 0, told })
 		if f.runs[compile.ID] != 2 {
 			t.Error("it took an entry for a step whose failure its client has heard of")
 		}

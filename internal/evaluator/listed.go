@@ -16,33 +16,33 @@ import (
 // retainListed keeps the hits that a failed build never came to: a check waited for the reruns before them, and a bad reference
 // ends the walk itself. A query lists those, so this walks the graph as a query does. It runs nothing.
 func (b *Build) retainListed(ctx context.Context, failure *step.Failure) error {
-	season := b.memo.seasonOf(&b.request)
-	if !b.request.Check && failure.ID != (step.ID{}) || season.Number == 0 || failure.Name == step.LimitExceeded {
+	retention := b.memo.retentionOf(&b.request)
+	if !b.request.Check && failure.ID != (step.ID{}) || retention.Period == 0 || failure.Name == step.LimitExceeded {
 		return nil
 	}
 	passes := hitsOnly{b.world, map[step.ID]bool{failure.ID: true}}
 	for _, other := range b.graph.Failures() {
 		passes.failed[other.ID] = true
 	}
-	return b.memo.retainHits(ctx, &b.request, season, passes, b.world)
+	return b.memo.retainHits(ctx, &b.request, retention, passes, b.world)
 }
 
 // StampAhead retains the hits of an earlier build for a period that has begun, so that the first builds of that period
 // need not. It runs nothing, and gives up quietly, since no build relies on it.
 func (m *Memo) StampAhead(ctx context.Context, request *Request, period content.Period, world World) {
-	_ = m.retainHits(ctx, request, m.retained.SeasonAhead(period), hitsOnly{Reader: world}, world)
+	_ = m.retainHits(ctx, request, m.retained.RetentionAhead(period), hitsOnly{Reader: world}, world)
 }
 
 func (m *Memo) retainHits(
-	ctx context.Context, request *Request, season retain.Season, passes hitsOnly, world World,
+	ctx context.Context, request *Request, retention retain.Retention, passes hitsOnly, world World,
 ) error {
 	config := request.Config(world)
-	config.Season, config.AllStamped, config.Policy = season.Number, season.AllStamped, passes
+	config.RetainedFor, config.AllStamped, config.Policy = retention.Period, retention.AllStamped, passes
 	g := graph.New(config, m.Graphs)
 	defer g.Close()
 	loader := load.New(g, &m.Fetches, world)
 	finder := reuse.NewFinder(config.Quarantine, loader, m.Matches, world)
-	keeper := retain.NewKeeper(request.Recipe, season, allSoFar(config), g, loader, m.retained, world)
+	keeper := retain.NewKeeper(request.Recipe, retention, allSoFar(config), g, loader, m.retained, world)
 	if err := ignoreDeadEnd(walkHits(keeper.Context(ctx), g, loader, finder, passes)); err != nil {
 		return err
 	}

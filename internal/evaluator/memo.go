@@ -27,22 +27,22 @@ func NewMemo(limit int64) *Memo {
 // until it is seen again. Call it whenever the cache may have lost something.
 func (m *Memo) DoubtCache() { m.Graphs.Doubt() }
 
-func (m *Memo) seasonOf(request *Request) retain.Season {
+func (m *Memo) retentionOf(request *Request) retain.Retention {
 	if request.Restored {
-		return m.warySeasonOf(request)
+		return m.untrustingRetentionOf(request)
 	}
-	season := m.retained.SeasonOf(request.Period, request.AcceptedIndex)
-	season.Brief, season.AllStamped = request.Brief, request.AllStamped
-	return season
+	retention := m.retained.RetentionOf(request.Period, request.AcceptedIndex)
+	retention.Brief, retention.AllStamped = request.Brief, request.AllStamped
+	return retention
 }
 
-func (m *Memo) warySeasonOf(request *Request) retain.Season {
-	season := m.retained.WarySeason(request.Period)
-	season.Brief = request.Brief
-	return season
+func (m *Memo) untrustingRetentionOf(request *Request) retain.Retention {
+	retention := m.retained.UntrustingRetention(request.Period)
+	retention.Brief = request.Brief
+	return retention
 }
 
 // KeeperOfEnded returns one without a graph, which keeps content for as long as a build that has ended.
 func (m *Memo) KeeperOfEnded(request *Request, sight step.Sight, loader *load.Loader, w retain.World) *retain.Keeper {
-	return retain.NewKeeper(request.Recipe, m.warySeasonOf(request), sight, nil, loader, m.retained, w)
+	return retain.NewKeeper(request.Recipe, m.untrustingRetentionOf(request), sight, nil, loader, m.retained, w)
 }

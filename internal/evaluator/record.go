@@ -19,9 +19,9 @@ func RequestOf(record *wire.Build) Request {
 		request.Target = new(string(target))
 	}
 	if told := record.GetToldFailures(); len(told) > 0 {
-		request.Told = map[step.ID]bool{}
+		request.ReportedFailures = map[step.ID]bool{}
 		for _, failure := range told {
-			request.Told[wire.ToDigest(failure.GetId())] = true
+			request.ReportedFailures[wire.ToDigest(failure.GetId())] = true
 		}
 	}
 	for _, image := range record.GetImages() {

@@ -230,7 +230,7 @@ func (k *walker) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
 			continue
 		}
 		if isLead := leads && k.isLead(n.in, name); isLead || opensRecipe(selections) {
-			if at, atHand := k.recipes.find(n.in, name); atHand && n.in.cellAt(at).result == nil {
+			if at, atHand := k.recipes.find(n.in, name); atHand && n.in.futureAt(at).result == nil {
 				k.begin(k.newStep(n, at, selections))
 				pause = pause || isLead
 			}

@@ -25,7 +25,7 @@ type pathFinder struct {
 	Inspector
 	ended      map[step.ID]int64
 	links      map[step.ID]*link
-	cells      map[*cell]*link
+	futures    map[*future]*link
 	generators map[*instance]*link // no step of a generated recipe can start before it exists
 	references map[*instance][][]knownLink
 	stack      []frame // a chain may have millions of steps
@@ -36,7 +36,7 @@ type knownLink struct {
 	known bool
 }
 
-// A frame is a cell whose references are being followed.
+// A frame is a future whose references are being followed.
 type frame struct {
 	stop
 	next   int // of a step's dependencies
@@ -48,11 +48,11 @@ type frame struct {
 // All recipes must be in the working set.
 func (x Inspector) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
 	f := pathFinder{
-		Inspector: x, ended: ended, links: map[step.ID]*link{}, cells: map[*cell]*link{},
+		Inspector: x, ended: ended, links: map[step.ID]*link{}, futures: map[*future]*link{},
 		generators: map[*instance]*link{}, references: map[*instance][][]knownLink{},
 	}
 	for i := range x.graph.build.requested {
-		output := stop{in: x.graph.Recipes.opened[0], cell: new(cell), output: &x.graph.build.requested[i]}
+		output := stop{in: x.graph.Recipes.opened[0], future: new(future), output: &x.graph.build.requested[i]}
 		f.stack = append(f.stack, frame{stop: output})
 		for len(f.stack) > 0 {
 			if top := &f.stack[len(f.stack)-1]; f.advance(top) {
@@ -68,15 +68,15 @@ func (x Inspector) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID
 	return path
 }
 
-// follow returns false if it has put a cell on the stack. Call it again once that is finished.
+// follow returns false if it has put a future on the stack. Call it again once that is finished.
 func (f *pathFinder) follow(in *instance, reference *recipe.Reference) (latest *link, known bool) {
 	for at := range f.stops(in, reference) {
 		if _, entered := f.generators[at.in]; !entered {
 			f.generators[at.in] = later(latest, f.generators[in])
 		}
-		found, visited := f.cells[at.cell]
-		if !visited && *at.cell != (cell{}) {
-			f.cells[at.cell] = nil // which ends a cycle
+		found, visited := f.futures[at.future]
+		if !visited && *at.future != (future{}) {
+			f.futures[at.future] = nil // which ends a cycle
 			f.stack = append(f.stack, frame{stop: at, latest: f.generators[at.in]})
 			return nil, false
 		}
@@ -114,12 +114,12 @@ func (f *pathFinder) advance(at *frame) (done bool) {
 }
 
 func (f *pathFinder) finish(at *frame) {
-	id := f.identity(at.cell)
+	id := f.identity(at.future)
 	if ended, waited := f.ended[id]; waited {
 		if f.links[id] == nil {
 			f.links[id] = &link{id, ended, at.latest}
 		}
 		at.latest = later(f.links[id], at.latest)
 	}
-	f.cells[at.cell] = at.latest
+	f.futures[at.future] = at.latest
 }

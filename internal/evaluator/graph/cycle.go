@@ -14,9 +14,9 @@ func (g *Graph) FailCycles() {
 	}
 	s := cycleSearch{graph: g, places: map[*node]int{}}
 	for _, in := range g.Recipes.opened {
-		for _, cells := range [...][]cell{in.outputs, in.steps} {
-			for i := range cells {
-				if n := g.Recipes.pending[&cells[i]]; n != nil && s.places[n] == 0 && !g.failures.final {
+		for _, futures := range [...][]future{in.outputs, in.steps} {
+			for i := range futures {
+				if n := g.Recipes.pending[&futures[i]]; n != nil && s.places[n] == 0 && !g.failures.final {
 					s.from(n)
 				}
 			}

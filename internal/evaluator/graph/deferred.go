@@ -102,13 +102,13 @@ const kindDeferred content.Kind = 0x11
 
 func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
 
-// isDeferred takes whatever a cell may hold.
+// isDeferred takes whatever a future may hold.
 func (r *Result) isDeferred() bool {
 	return r != nil && len(r.Entry.Outputs) == 1 && isDeferred(r.value())
 }
 
-// reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
-func (mg *merger) reopen(c *cell, forMerge bool) {
+// reopen makes a deferred step's future untouched, unless a merge may take its value as it is.
+func (mg *merger) reopen(c *future, forMerge bool) {
 	if len(mg.deferred) > 0 && c.result.isDeferred() && (mg.isEager() || !forMerge) {
 		mg.deferred[c.result.value().Size].taken, c.result = true, nil
 	}

@@ -32,7 +32,7 @@ const fanHitBytes = 24
 func (rs *resolver) judgesAlike() bool { return rs.sample.share == 0 && rs.config.Policy.AcceptsAll() }
 
 func (h *fanHits) areRetained(config *Config) bool {
-	return h.retained >= config.Season || config.AllStamped && !h.backdated
+	return h.retained >= config.RetainedFor || config.AllStamped && !h.backdated
 }
 
 // serve takes an h that may be nil.
@@ -47,7 +47,7 @@ func (k *walker) noteHits(f *fan, in *instance, p *pageState) {
 	var hits [step.GroupSize]fanHit
 	for i := range f.members {
 		m := &f.members[i]
-		result := in.cellAt(m.at).result
+		result := in.futureAt(m.at).result
 		_, output := p.Source(m.dependency)
 		hits[i] = fanHit{result, content.Find(result.Entry.Outputs, output), result.Entry.Index}
 		if hits[i].value == nil || result.bulk > 0 || result.Entry.Reports.Size > 0 || result.isText(output) {

@@ -2,7 +2,7 @@
 // A Graph is a state machine with no I/O or clock: it says what it needs, and is told.
 //
 // Invariants:
-//   - A step or an output of an opened recipe has one cell, which is untouched, pending (it has
+//   - A step or an output of an opened recipe has one future, which is untouched, pending (it has
 //     a node) or done (it has a result), in that order. A wanted step may do without its node: see wait.go.
 //   - A pending node is on the agenda, or paused, or in line for its identity, or stalled on a fetch, or waits on pending nodes,
 //     or waits on its resolved identity. If only those that wait on nodes are left, they form a cycle.
@@ -27,7 +27,7 @@ type Config struct {
 	Images        map[string]content.Digest // by platform
 	Quarantine    *step.Quarantine          // as it was at AcceptedIndex
 	AuditShare    float64
-	Season        uint64 // results that were retained in an earlier one go to Needs.Retain
+	RetainedFor   uint64 // a period: results that were retained for an earlier one go to Needs.Retain
 	AllStamped    bool   // but only if their entries are backdated
 	Policy        Policy
 	Room          int64 // the memory that one build may take: see limits.go
@@ -76,7 +76,7 @@ type Graph struct {
 	ground
 	Stalls     stalls     // what waits for content to be fetched
 	limits     limits     // what the build may take
-	Recipes    recipes    // the opened recipes, with their pages and cells
+	Recipes    recipes    // the opened recipes, with their pages and futures
 	Hints      hints      // the steps that will soon be wanted
 	nodes      nodes      // what is unfinished, and who waits for it
 	Merger     merger     // steps without a command, and the trees of all steps
@@ -154,7 +154,7 @@ func (g *Graph) assemble() {
 		limits: limits{ground: on},
 		Recipes: recipes{
 			ground: on, stalls: &g.Stalls, limits: &g.limits,
-			instances: map[content.Digest]*instance{}, pending: map[*cell]*node{},
+			instances: map[content.Digest]*instance{}, pending: map[*future]*node{},
 		},
 		Hints: hints{ground: on, recipes: &g.Recipes},
 		nodes: nodes{

@@ -25,7 +25,7 @@ type sharedGroup struct {
 	users   atomic.Int32
 }
 
-// A groupWait is one step's wait for members of a fan. Their cells held cellWanted when it began.
+// A groupWait is one step's wait for members of a fan. Their futures held futureWanted when it began.
 type groupWait struct {
 	fan    *fan
 	shared *sharedGroup
@@ -123,7 +123,7 @@ func (ws *waits) prefetchFor(answers []step.GroupAnswer) {
 		sum += int(found[i].instance.pages[found[i].at.page].start) + int(found[i].resolution.image[0])
 	}
 	for i := range found {
-		if result := found[i].resolution.result.Load(); result != nil && found[i].cellAt(found[i].at).result != nil {
+		if result := found[i].resolution.result.Load(); result != nil && found[i].futureAt(found[i].at).result != nil {
 			sum += int(result.Entry.Index) + int(result.Entry.Reports.Size+result.bulk)
 			if outputs := result.Entry.Outputs; len(outputs) > 0 {
 				sum += len(outputs[0].Name)
@@ -159,7 +159,7 @@ func (rs *resolver) answerMember(w *groupWait, answer step.GroupAnswer) {
 		return
 	}
 	woken := waiter{node: w.node, reference: m.dependency}
-	if c, r := in.cellAt(m.at), m.resolution; answer.Entry != nil && c.result == cellWanted {
+	if c, r := in.futureAt(m.at), m.resolution; answer.Entry != nil && c.result == futureWanted {
 		result := rs.memo.resultOf(r)
 		if result == nil || result.epoch.Load() < rs.epoch || !result.is(answer.Entry) { // or else another build has had it
 			result = rs.remember(m.nodeBelow(w.node), r, answer.Entry)

@@ -64,7 +64,7 @@ func (x Inspector) HasPagesOfDone() bool {
 		for page := len(in.pages) - 1; page >= 0; page-- {
 			start := in.pages[page].start
 			if x.graph.Recipes.hold(in, uint32(page)) == nil &&
-				slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
+				slices.ContainsFunc(steps[start:], func(c future) bool { return c.done() != nil }) {
 				return false
 			}
 			steps = steps[:start]
@@ -74,7 +74,7 @@ func (x Inspector) HasPagesOfDone() bool {
 }
 
 func (x Inspector) stepAt(in *instance, at position) Step {
-	c := in.cellAt(at)
+	c := in.futureAt(at)
 	p := &in.pages[at.page]
 	s := Step{Name: p.Name(int(at.index)), ID: x.identity(c), Command: p.Command(int(at.index))}
 	s.Routes = x.Routes()[in.blob.Digest]
@@ -84,8 +84,8 @@ func (x Inspector) stepAt(in *instance, at position) Step {
 	return s
 }
 
-// identity is that of the cell's entry, or the one that it waits for, or zero.
-func (x Inspector) identity(c *cell) step.ID {
+// identity is that of the future's entry, or the one that it waits for, or zero.
+func (x Inspector) identity(c *future) step.ID {
 	if result := c.done(); result != nil {
 		return result.Entry.ID
 	}
@@ -106,7 +106,7 @@ func (x Inspector) Describe(name string) (steps []*Description, missing []conten
 		if !found || in.pages[at.page].Command(int(at.index)) == "" {
 			continue
 		}
-		c := in.cellAt(at)
+		c := in.futureAt(at)
 		if n := x.graph.Recipes.pending[c]; c.done() != nil || n != nil && n.visited && n.unresolved == 0 {
 			steps = append(steps, x.describe(in, at))
 		}
@@ -144,15 +144,15 @@ func (x Inspector) locate(in *instance, name string) (at position, found bool) {
 	return at, found
 }
 
-// A stop is a cell that a reference passes: a step, or an output of a recipe.
+// A stop is a future that a reference passes: a step, or an output of a recipe.
 type stop struct {
-	in   *instance
-	cell *cell
+	in     *instance
+	future *future
 	position
 	output *recipe.Reference // nil for a step
 }
 
-// stops yields the cells that the build passed in following a reference. It begins none,
+// stops yields the futures that the build passed in following a reference. It begins none,
 // and needs no directory, since what a path selects is never a recipe.
 func (x Inspector) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] {
 	return func(yield func(stop) bool) {
@@ -162,8 +162,8 @@ func (x Inspector) stops(in *instance, reference *recipe.Reference) iter.Seq[sto
 			if !found {
 				return
 			}
-			c := in.cellAt(at)
-			if !yield(stop{in: in, cell: c, position: at}) || c.done() == nil {
+			c := in.futureAt(at)
+			if !yield(stop{in: in, future: c, position: at}) || c.done() == nil {
 				return
 			}
 			if value = content.Find(c.done().Entry.Outputs, reference.Output); !c.done().isText(reference.Output) {
@@ -174,8 +174,8 @@ func (x Inspector) stops(in *instance, reference *recipe.Reference) iter.Seq[sto
 			if len(selection.Path) > 0 || value == nil {
 				return
 			}
-			opened, c := x.graph.Recipes.outputCell(value, selection.Output)
-			if c == nil || !yield(stop{in: opened, cell: c, output: opened.root.Output(selection.Output)}) || c.done() == nil {
+			opened, c := x.graph.Recipes.outputFuture(value, selection.Output)
+			if c == nil || !yield(stop{in: opened, future: c, output: opened.root.Output(selection.Output)}) || c.done() == nil {
 				return
 			}
 			value = &c.done().Entry.Outputs[0].Node

@@ -17,8 +17,8 @@ type recipes struct {
 	limits *limits
 
 	instances   map[content.Digest]*instance
-	opened      []*instance     // in order, since maps have none
-	pending     map[*cell]*node // but for those on the stack
+	opened      []*instance       // in order, since maps have none
+	pending     map[*future]*node // but for those on the stack
 	mostPending int
 	held        []*pageState
 	targets     int // in all pageStates
@@ -30,7 +30,7 @@ type instance struct {
 	blob           content.Node
 	root           *recipe.Root
 	first          *Page
-	steps, outputs []cell
+	steps, outputs []future
 	pages          []pageState
 	last           position // of the step that was last searched for
 	depth          int      // by the first route to it
@@ -57,7 +57,7 @@ func (at position) pack() uint64 { return uint64(at.page)<<32 | uint64(at.index)
 
 func unpack(packed uint64) position { return position{uint32(packed >> 32), uint32(packed)} }
 
-func (in *instance) cellAt(at position) *cell {
+func (in *instance) futureAt(at position) *future {
 	return &in.steps[in.pages[at.page].start+int32(at.index)]
 }
 
@@ -107,7 +107,8 @@ func (r *recipes) open(w waiter, value content.Node, by hop) *instance {
 	}
 	in := &instance{
 		blob: value, root: root, first: first, depth: by.from.depth + 1,
-		steps: make([]cell, root.Steps), outputs: make([]cell, len(root.Outputs)), pages: make([]pageState, 1+len(root.Pages)),
+		steps: make([]future, root.Steps), outputs: make([]future, len(root.Outputs)),
+		pages: make([]pageState, 1+len(root.Pages)),
 	}
 	for i, start := 1, first.Len(); i < len(in.pages); i++ {
 		in.pages[i].start = int32(start)

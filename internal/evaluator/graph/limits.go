@@ -31,7 +31,7 @@ const (
 type limits struct {
 	*ground
 	steps, deepRecipes int
-	generators         map[*cell]bool
+	generators         map[*future]bool
 	routes             map[route]bool
 	deepestGenerator   int
 	content            int64
@@ -41,7 +41,7 @@ type limits struct {
 
 // About how much memory each takes.
 const (
-	cellBytes       = 8
+	futureBytes     = 8
 	nodeBytes       = 280 // with its name and edges
 	instanceBytes   = 400
 	pageStateBytes  = 72
@@ -54,7 +54,7 @@ const (
 
 // Footprint estimates the memory that the graph holds. What it shares counts for the graph that made it.
 func (g *Graph) Footprint() int64 {
-	own := g.limits.steps*cellBytes + 4*g.Recipes.targets + len(g.Recipes.pending)*nodeBytes +
+	own := g.limits.steps*futureBytes + 4*g.Recipes.targets + len(g.Recipes.pending)*nodeBytes +
 		(len(g.limits.generators)+g.Waits.table.Len())*waitBytes + len(g.Resolver.matches.taken)*takenBytes
 	own += len(g.Waits.groups) * groupWaitBytes
 	return g.charged + g.working.bytes() + g.Merger.footprint() + int64(g.failures.bytes+g.failures.observed+own)
@@ -110,9 +110,9 @@ func (l *limits) admit(n *node, ref content.Ref, root *recipe.Root, depth, opene
 }
 
 // countGenerator fails the build once it needs too many, which is long before they have run if they branch widely.
-func (l *limits) countGenerator(parent *node, c *cell) bool {
+func (l *limits) countGenerator(parent *node, c *future) bool {
 	if l.generators == nil {
-		l.generators = map[*cell]bool{}
+		l.generators = map[*future]bool{}
 	}
 	if l.generators[c] = true; len(l.generators) > MaxRecipes {
 		l.failures.fail(parent, step.Fail(step.LimitExceeded, "the build needs more than %d generators", MaxRecipes))
@@ -140,18 +140,18 @@ func (mg *merger) spendMerge(n *node, made *Merge, mounts []content.Mount) bool 
 		return mg.limits.spend(n, made.bytes)
 	}
 	if m.deferrable == nil {
-		m.deferrable, m.unspent = map[content.Digest]bool{}, map[*cell]int64{}
+		m.deferrable, m.unspent = map[content.Digest]bool{}, map[*future]int64{}
 	}
 	m.deferrable[made.result.value().Digest], mg.charged = true, mg.charged+takenBytes
 	if !n.forMerge {
 		return mg.limits.spend(n, made.bytes)
 	}
-	m.unspent[n.cell], m.needless = made.bytes, m.needless+made.bytes
+	m.unspent[n.future], m.needless = made.bytes, m.needless+made.bytes
 	return true
 }
 
-// spendTaken is for a cell that n takes, other than whole into a merge.
-func (mg *merger) spendTaken(n *node, c *cell) bool {
+// spendTaken is for a future that n takes, other than whole into a merge.
+func (mg *merger) spendTaken(n *node, c *future) bool {
 	bytes, unspent := mg.unspent[c]
 	if !unspent {
 		return true

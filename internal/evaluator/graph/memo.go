@@ -27,7 +27,7 @@ type Memo struct {
 	durations   durations
 	learnt      atomic.Int64 // how many of those have been recorded
 	consumers   consumers
-	marks       marks
+	crumbs      crumbs
 	epoch       atomic.Uint64
 	atWork      atomic.Int32 // goroutines that advance a graph, or help one
 }

@@ -49,7 +49,7 @@ type merging struct {
 	eager      bool
 	needless   int64                   // bytes, merged though that could have been deferred
 	deferrable map[content.Digest]bool // the trees of merges that were made all the same
-	unspent    map[*cell]int64         // see spendMerge
+	unspent    map[*future]int64       // see spendMerge
 	storing    map[*Merge]struct{}
 }
 

@@ -2,13 +2,14 @@ package graph
 
 import "time"
 
-// A cell holds a result, or nil if it is untouched, or one of the two sentinels.
-type cell struct{ result *Result }
+// A future is where one build keeps the result of a step or an output. It holds nil while it is untouched, and one of
+// the two sentinels while it is pending.
+type future struct{ result *Result }
 
-var cellPending, cellWanted = new(Result), new(Result)
+var futurePending, futureWanted = new(Result), new(Result)
 
-func (c cell) done() *Result {
-	if c.result == cellPending || c.result == cellWanted {
+func (c future) done() *Result {
+	if c.result == futurePending || c.result == futureWanted {
 		return nil
 	}
 	return c.result
@@ -25,10 +26,10 @@ const (
 
 // A node is an unfinished step, an unfinished output of a recipe, or the build itself.
 type node struct {
-	in   *instance
-	cell *cell
-	name string
-	at   position // of a step; an output has only an index
+	in     *instance
+	future *future
+	name   string
+	at     position // of a step; an output has only an index
 
 	waiters []waiter
 	parent  *node       // the first to need it, which cannot finish before it
@@ -41,19 +42,19 @@ type node struct {
 	next       int32         // while it is paused: the dependency to go on with
 	far        int32         // those references that wait on a node that is not near
 
-	kind      nodeKind
-	generator bool
-	leading   bool // see generatedPath
-	large     bool // its merge needs more than the usual room
-	entered   bool // its first visit has begun
-	visited   bool // and ended
-	listed    bool // in Graph.pending
-	forMerge  bool // its parent has no command, and takes its value whole
-	needsMade bool // it is a merge that cannot take deferred ones
-	plain     bool // its parent is about to be a plain waiter, unless it is listed
-	standIn   bool // for one that was dropped: see wait.go
-	near      bool // see upcoming.go
-	light     bool // likewise
+	kind        nodeKind
+	generator   bool
+	leading     bool // see generatedPath
+	large       bool // its merge needs more than the usual room
+	entered     bool // its first visit has begun
+	visited     bool // and ended
+	listed      bool // in Graph.pending
+	forMerge    bool // its parent has no command, and takes its value whole
+	needsMade   bool // it is a merge that cannot take deferred ones
+	plain       bool // its parent is about to be a plain waiter, unless it is listed
+	replacement bool // for one that was dropped: see wait.go
+	near        bool // see upcoming.go
+	light       bool // likewise
 }
 
 func (n *node) isStep() bool { return n.kind >= mergeNode }
@@ -94,14 +95,14 @@ func (ns *nodes) spareNode() (n *node) {
 	return n
 }
 
-// await returns the result of a cell that has been begun, or else leaves w waiting for it.
-func (ns *nodes) await(c *cell, w waiter) *Result {
-	if c.result != cellPending {
+// await returns the result of a future that has been begun, or else leaves w waiting for it.
+func (ns *nodes) await(c *future, w waiter) *Result {
+	if c.result != futurePending {
 		return c.done() // the wait of one that is wanted stands for w: see isBrief
 	}
 	n := ns.recipes.pending[c]
 	for i := 0; n == nil; i++ {
-		if ns.turn.stack[i].cell == c {
+		if ns.turn.stack[i].future == c {
 			n = ns.turn.stack[i]
 		}
 	}
@@ -126,13 +127,13 @@ func (ns *nodes) unlist(n *node) {
 	if !n.listed {
 		return
 	}
-	if delete(ns.recipes.pending, n.cell); n.isStep() {
+	if delete(ns.recipes.pending, n.future); n.isStep() {
 		n.in.pages[n.at.page].pending--
 	}
 }
 
 func (ns *nodes) retire(n *node, result *Result) {
-	if n.cell.result = result; len(ns.turn.spare) < maxSpareNodes {
+	if n.future.result = result; len(ns.turn.spare) < maxSpareNodes {
 		ns.turn.spare = append(ns.turn.spare, n)
 	}
 }

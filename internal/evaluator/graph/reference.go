@@ -69,18 +69,18 @@ func (k *walker) walk(w waiter, reference *recipe.Reference, p *pageState) *cont
 // stepOutput takes a nil p unless w is a step's.
 func (k *walker) stepOutput(w waiter, p *pageState, name, output string, selections []recipe.Selection) *content.Node {
 	in, forMerge := w.node.in, takesWhole(w.node, selections)
-	var c *cell
+	var c *future
 	if p != nil && p.targets[w.reference] > 0 {
 		c = &in.steps[p.targets[w.reference]-1]
 		k.merger.reopen(c, forMerge)
 	}
-	if c == nil || c.result == nil || c.result == cellWanted {
+	if c == nil || c.result == nil || c.result == futureWanted {
 		at, found := k.recipes.findStep(w, p, name)
 		if !found {
 			return nil
 		}
-		c = in.cellAt(at)
-		if k.merger.reopen(c, forMerge); c.result == nil || c.result == cellWanted {
+		c = in.futureAt(at)
+		if k.merger.reopen(c, forMerge); c.result == nil || c.result == futureWanted {
 			n := k.newStep(w.node, at, selections)
 			n.plain = len(selections) == 0
 			k.begin(n)
@@ -129,8 +129,8 @@ func (k *walker) newStep(parent *node, at position, selections []recipe.Selectio
 	n.generator, n.forMerge = opensRecipe(selections), takesWhole(parent, selections)
 	p, index := &n.in.pages[n.at.page], int(n.at.index)
 	p.noteBegun()
-	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
-		if n.kind = commandNode; n.cell.result == nil && !step.IsSealerName(n.name) {
+	if n.future, n.name, n.kind = n.in.futureAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
+		if n.kind = commandNode; n.future.result == nil && !step.IsSealerName(n.name) {
 			k.progress.Total++
 		}
 	}
@@ -160,7 +160,7 @@ func (k *walker) selectOutput(
 	c := &in.outputs[index]
 	if c.result == nil {
 		at := position{index: uint32(index)}
-		k.begin(&node{in: in, cell: c, name: name, at: at, parent: w.node, kind: outputNode, generator: generator})
+		k.begin(&node{in: in, future: c, name: name, at: at, parent: w.node, kind: outputNode, generator: generator})
 	}
 	if result := k.nodes.await(c, w); result != nil {
 		return &result.Entry.Outputs[0].Node, in

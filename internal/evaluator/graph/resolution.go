@@ -29,7 +29,7 @@ type resolution struct {
 // A Result is what a finished step gives. Builds share it, and only its atomic fields change.
 type Result struct {
 	epoch    atomic.Uint64                   // the last in which the trace was seen to have the entry
-	Retained atomic.Uint64                   // the last season in which the entry was
+	Retained atomic.Uint64                   // the last period for which the entry was
 	cleared  atomic.Pointer[step.Quarantine] // known not to hold the entry
 	Entry    step.Entry                      // has only Outputs unless the step has a command
 	Matched  bool                            // the entry is that of another identity

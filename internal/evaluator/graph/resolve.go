@@ -129,7 +129,7 @@ func (rs *resolver) remember(n *node, r *resolution, entry *step.Entry) *Result 
 }
 
 func (rs *resolver) needRetained(result *Result) {
-	if result.Retained.Load() < rs.config.Season && (!rs.config.AllStamped || result.Entry.Backdate > 0) {
+	if result.Retained.Load() < rs.config.RetainedFor && (!rs.config.AllStamped || result.Entry.Backdate > 0) {
 		rs.Retain = append(rs.Retain, result)
 	}
 }

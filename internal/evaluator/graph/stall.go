@@ -20,7 +20,7 @@ type stalls struct {
 
 // A seeker is a waiter in a form that no later node can have.
 type seeker struct {
-	cell      *cell
+	future    *future
 	reference int32
 }
 
@@ -43,7 +43,7 @@ func (s *stalls) stallOnDirectories(w waiter, refs ...content.Ref) {
 	for _, ref := range refs {
 		s.needFetched(content.Node{Ref: ref, Kind: content.KindDirectory})
 	}
-	s.waiters, s.lacks = append(s.waiters, w), append(s.lacks, lack{seeker{w.node.cell, w.reference}, refs})
+	s.waiters, s.lacks = append(s.waiters, w), append(s.lacks, lack{seeker{w.node.future, w.reference}, refs})
 }
 
 func (s *stalls) needFetched(blob content.Node) {
@@ -71,7 +71,7 @@ func (s *stalls) toFetch(walking bool) []content.Node {
 	if !s.isDue(walking) {
 		return nil
 	}
-	if solo := s.working.soloist; solo != nil {
+	if solo := s.working.soleSeeker; solo != nil {
 		if i := slices.IndexFunc(s.lacks, func(l lack) bool { return l.seeker == *solo }); i >= 0 {
 			return s.serveAlone(&s.lacks[i])
 		}
@@ -96,7 +96,7 @@ func (s *stalls) toFetch(walking bool) []content.Node {
 
 // serveAlone is for when the waiters do not all fit. One at a time does, unless it is past a limit whatever is remembered.
 func (s *stalls) serveAlone(l *lack) (blobs []content.Node) {
-	s.working.soloist, s.partly = &l.seeker, true
+	s.working.soleSeeker, s.partly = &l.seeker, true
 	for _, ref := range l.refs {
 		blobs = append(blobs, content.Node{Ref: ref, Kind: content.KindDirectory})
 	}
@@ -105,7 +105,7 @@ func (s *stalls) serveAlone(l *lack) (blobs []content.Node) {
 
 // Fitting returns how many of blobs, from the first on, may be fetched beside the directories that are held. Ask it before each fetch but those of ToFetch.
 func (s *stalls) Fitting(blobs []content.Node) int {
-	s.working.soloist = nil
+	s.working.soleSeeker = nil
 	room, counted := s.directoryRoom()-s.working.directoryBytes, map[content.Digest]bool{}
 	for i, blob := range blobs {
 		if blob.Kind == content.KindDirectory && !counted[blob.Digest] {

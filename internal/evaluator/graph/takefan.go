@@ -44,7 +44,7 @@ func (k *walker) holds(f *fan, n *node) bool {
 		if !k.recipes.isAt(n.in, s.at, s.name) {
 			return false
 		}
-		c := n.in.cellAt(s.at)
+		c := n.in.futureAt(s.at)
 		if c.result == nil {
 			k.begin(k.newStep(f.members[s.neededBy].nodeBelow(n), s.at, s.selections))
 		}
@@ -56,7 +56,7 @@ func (k *walker) holds(f *fan, n *node) bool {
 }
 
 // given returns what a source gives, or nil unless a walk would come to that without doing anything else.
-func (k *walker) given(s *source, c *cell) *content.Node {
+func (k *walker) given(s *source, c *future) *content.Node {
 	result := c.done()
 	if _, unspent := k.merger.unspent[c]; result == nil || unspent || result.isText(s.output) {
 		return nil
@@ -81,7 +81,7 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 		place := in.pages[m.at.page].start + int32(m.at.index)
 		p.targets[m.dependency] = 1 + place
 		c, r := &in.steps[place], m.resolution
-		if c.result != nil && c.result != cellWanted {
+		if c.result != nil && c.result != futureWanted {
 			continue
 		}
 		result, untouched := k.memo.resultOf(r), c.result == nil
@@ -94,7 +94,7 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 			c.result, k.working.used, hits = result, true, hits+1
 			k.nodes.resultBytes += resolutionBytes + result.bulk
 		} else if tasks[m.place] = k.wantedTask(f, m, shared, in); tasks[m.place] != nil {
-			c.result, waiting = cellWanted, waiting|1<<m.place
+			c.result, waiting = futureWanted, waiting|1<<m.place
 		} else {
 			continue
 		}

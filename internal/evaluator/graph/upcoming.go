@@ -108,7 +108,7 @@ func (h *hints) Upcoming() (news []step.Upcoming) {
 	for ; len(h.candidates) > 0; h.candidates = h.candidates[1:] {
 		// A node that is done since may stand for another by now.
 		n := h.candidates[0]
-		if n.hint == nil || !n.hint.queued || h.recipes.pending[n.cell] != n {
+		if n.hint == nil || !n.hint.queued || h.recipes.pending[n.future] != n {
 			continue
 		}
 		if n.hint.queued = false; !n.isUpcoming() || n.unresolved == 0 {
@@ -232,7 +232,7 @@ func (r *recipes) peek(in *instance, p *pageState, dependency int32) *content.No
 	for i := 0; value != nil && i < len(reference.Selections); i++ {
 		selection := &reference.Selections[i]
 		if len(selection.Path) == 0 {
-			_, c := r.outputCell(value, selection.Output)
+			_, c := r.outputFuture(value, selection.Output)
 			if value = nil; c != nil && c.done() != nil {
 				value = &c.done().Entry.Outputs[0].Node
 			}
@@ -258,8 +258,8 @@ func (g *ground) peekPath(value *content.Node, path []string) *content.Node {
 	return value
 }
 
-// outputCell returns nil unless value is a recipe that is open, and has that output.
-func (r *recipes) outputCell(value *content.Node, name string) (*instance, *cell) {
+// outputFuture returns nil unless value is a recipe that is open, and has that output.
+func (r *recipes) outputFuture(value *content.Node, name string) (*instance, *future) {
 	if in := r.instances[value.Digest]; in != nil && value.Kind == content.KindRecipe {
 		if index, found := in.findOutput(name); found {
 			return in, &in.outputs[index]

@@ -38,17 +38,17 @@ func (k *walker) wake() {
 	}
 }
 
-// begin starts on a cell that has no node and no result, whose node is as given. It may be done at once.
+// begin starts on a future that has no node and no result, whose node is as given. It may be done at once.
 func (k *walker) begin(n *node) {
-	c := n.cell
-	c.result = cellPending
+	c := n.future
+	c.result = futurePending
 	if len(k.turn.stack) < maxVisitDepth && k.hasBudget() {
 		k.visit(n)
 	} else {
 		k.nodes.agenda = append(k.nodes.agenda, waiter{node: n, reference: wholeNode})
 	}
-	if c.result == cellPending {
-		n.listed, n.name, k.recipes.pending[n.cell] = true, strings.Clone(n.name), n
+	if c.result == futurePending {
+		n.listed, n.name, k.recipes.pending[n.future] = true, strings.Clone(n.name), n
 		k.recipes.mostPending = max(k.recipes.mostPending, len(k.recipes.pending))
 		if n.isStep() {
 			n.in.pages[n.at.page].pending++

@@ -19,15 +19,15 @@ type waits struct {
 }
 
 // A wait is for the answer about one identity. Hundreds of cold builds have millions, so a wanted step with
-// just one plain waiter gives up its node: its cell holds cellWanted, and the wait has what it takes to make another.
+// just one plain waiter gives up its node: its future holds futureWanted, and the wait can make another.
 // A second waiter finds that, and begins the step again, which then waits beside the first as a twin.
 type wait struct {
 	resolution *resolution
 	task       *step.Task // once it is wanted
-	// Without a cell, node is the first of the twins that resolved to the identity, or nil after a restart.
-	// With one, it is the only waiter of the step that has that cell.
-	node *node
-	cell *cell
+	// Without a future, node is the first of the twins that resolved to the identity, or nil after a restart.
+	// With one, it is the only waiter of the step that has that future.
+	node   *node
+	future *future
 }
 
 // Identity implements step.Identified.
@@ -42,7 +42,7 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 	}
 	n.twin, n.awaited, ws.working.used = ws.twins(w), r, true
 	ws.turn.budget -= WorkPerTurn / asksPerBatch
-	if w.node, w.cell = n, nil; !asked {
+	if w.node, w.future = n, nil; !asked {
 		if ask.ID, ask.node, ask.resolution, ask.route = r.id, n, r, n.in.route; r.workspace != nil {
 			ws.Searches = append(ws.Searches, ask)
 		} else {
@@ -53,8 +53,8 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 	task := r.task.Load()
 	if task != nil && !asked && n.isBrief() && ws.runsSteps() && task.Name == n.name && task.Route == n.in.route {
 		ask.node, ask.remaining = nil, ws.nodes.pathToEnd(n)
-		ws.table.Put(wait{r, task, n.parent, n.cell})
-		ws.nodes.retire(n, cellWanted)
+		ws.table.Put(wait{r, task, n.parent, n.future})
+		ws.nodes.retire(n, futureWanted)
 		return
 	}
 	ws.table.Put(w)
@@ -65,22 +65,23 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 func (ws *waits) noteWanted(n *node, task *step.Task) {
 	w, _ := ws.table.Get(task.ID)
 	w.task = task
-	if w.node == n && n.twin == nil && !n.standIn && n.near && len(n.waiters) == 1 && n.waiters[0].plain {
-		w.node, w.cell = n.waiters[0].node, n.cell
+	if w.node == n && n.twin == nil && !n.replacement && n.near && len(n.waiters) == 1 && n.waiters[0].plain {
+		w.node, w.future = n.waiters[0].node, n.future
 		ws.nodes.unlist(n)
-		ws.nodes.retire(n, cellWanted)
+		ws.nodes.retire(n, futureWanted)
 	}
 	ws.table.Put(w)
 }
 
 // twins returns the first node of a wait, which it makes anew if that was dropped.
 func (ws *waits) twins(w wait) *node {
-	if w.cell == nil {
+	if w.future == nil {
 		return w.node
 	}
 	n := ws.nodes.spareNode()
 	*n = node{
-		in: w.node.in, cell: w.cell, name: w.task.Name, parent: w.node, awaited: w.resolution, kind: commandNode, near: true, standIn: true,
+		in: w.node.in, future: w.future, name: w.task.Name, parent: w.node, awaited: w.resolution,
+		kind: commandNode, near: true, replacement: true,
 		waiters: append(n.waiters[:0], waiter{node: w.node, plain: true}),
 	}
 	return n
@@ -110,7 +111,7 @@ func (ws *waits) forgetNodes() {
 		ws.takeWait(ask.ID)
 	}
 	for _, w := range slices.Collect(ws.table.All()) {
-		w.node, w.cell = nil, nil
+		w.node, w.future = nil, nil
 		ws.table.Put(w)
 	}
 }
@@ -136,7 +137,7 @@ func (rs *resolver) Answer(answer *step.Answer) {
 			if answer.Failure != nil && next == nil {
 				rs.failures.failRun(n, answer.ID)
 			}
-		case n.standIn && n.cell.result != cellWanted: // the step has another node, or had
+		case n.replacement && n.future.result != futureWanted: // the step has another node, or had
 			rs.nodes.agenda = append(rs.nodes.agenda, n.waiters...)
 		default:
 			rs.completeCommand(n, n.awaited, rs.remember(n, n.awaited, answer.Entry))

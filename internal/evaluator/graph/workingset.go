@@ -16,7 +16,7 @@ type WorkingSet struct {
 	// Encoded bytes that were fetched since they were last released.
 	directoryBytes, otherBytes int64
 	used                       bool    // a step has got its result or its identity since then
-	soloist                    *seeker // if all those directories were fetched for it
+	soleSeeker                 *seeker // if all those directories were fetched for it
 
 	Other int64 // bytes of memory that the driver holds besides
 }
@@ -110,5 +110,5 @@ func (w *WorkingSet) Release() {
 
 // ReleaseDirectories lets go of the directories alone.
 func (w *WorkingSet) ReleaseDirectories() {
-	w.directories, w.directoryBytes, w.used, w.soloist = nil, 0, false, nil
+	w.directories, w.directoryBytes, w.used, w.soleSeeker = nil, 0, false, nil
 }

@@ -8,7 +8,7 @@
 //   - Only a step's files may be taken on the word of its receipts, and only if it was recorded in the build's
 //     period or later, and not backdated to before that. Trees are always walked, since an upload stamps only what its
 //     sender has of them.
-//   - What has been retained for one build serves all that were accepted no later. That is noted as a Season.
+//   - What has been retained for one build serves all that were accepted no later. That is noted by period.
 //   - A loss beyond the promises can undo a stamp, and a brief build may then write the blob again with an earlier one.
 //     So whenever a build finds that a blob is there, it finds or makes its own stamp too.
 //   - Merges and match lists are stored once in each epoch, and each period begins an epoch.

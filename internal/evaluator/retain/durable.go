@@ -69,12 +69,12 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 
 func (k *Keeper) isVerified(key content.Digest, epoch uint64) bool {
 	seen, _ := k.memo.verified.Get(key)
-	return seen.epoch == epoch && seen.season >= k.season.Number
+	return seen.epoch == epoch && seen.period >= k.retention.Period
 }
 
 func (k *Keeper) noteVerified(key content.Digest, epoch uint64) {
 	if !k.isVerified(key, epoch) {
-		k.memo.verified.Replace(key, sighting{epoch, k.season.Number})
+		k.memo.verified.Replace(key, sighting{epoch, k.retention.Period})
 	}
 }
 
@@ -96,8 +96,8 @@ func (k *Keeper) fewOutputs() (refs []content.Ref) {
 
 // absent returns those of refs that the cache lacks. The others then have the build's stamp, whoever wrote them last.
 func (k *Keeper) absent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
-	if k.season.period > 0 {
-		ctx = content.Relying(ctx, k.season.period)
+	if k.retention.stamp > 0 {
+		ctx = content.Relying(ctx, k.retention.stamp)
 	}
 	digests := make([]content.Digest, len(refs))
 	for i, ref := range refs {

@@ -12,19 +12,20 @@ import (
 
 // A Memo is what a scheduler's builds know of the cache. It is safe for concurrent use.
 type Memo struct {
-	graphs   *graph.Memo
-	retained *memo.Table[uint64]   // the last season in which a blob and all below it, or a workspace step's entry, was retained
+	graphs *graph.Memo
+	// retained has the last period for which a blob and all below it, or a workspace step's entry, was retained.
+	retained *memo.Table[uint64]
 	verified *memo.Table[sighting] // of a blob, and all below it
 	walks    load.Claims
 
-	mu     sync.Mutex
-	period content.Period // the latest in which a build was accepted; it changes together with the epoch
-	began  uint64         // a ledger index by which that period had begun
-	wary   content.Period // the latest that has begun an epoch for a WarySeason
+	mu        sync.Mutex
+	period    content.Period // the latest in which a build was accepted; it changes together with the epoch
+	began     uint64         // a ledger index by which that period had begun
+	untrusted content.Period // the latest that has begun an epoch for an UntrustingRetention
 }
 
-// A sighting says that something was in the cache in an epoch, with the stamp that a season needs.
-type sighting struct{ epoch, season uint64 }
+// A sighting says that something was in the cache in an epoch, with the stamp that a period needs.
+type sighting struct{ epoch, period uint64 }
 
 // NewMemo returns a Memo that holds about limit bytes at most.
 func NewMemo(limit int64, graphs *graph.Memo) *Memo {
@@ -36,23 +37,23 @@ func NewMemo(limit int64, graphs *graph.Memo) *Memo {
 	}
 }
 
-// A Season says what a build has to retain.
-type Season struct {
-	Number uint64 // the period; nothing is retained in period 0, since no stamp is earlier
+// A Retention says what a build has to retain.
+type Retention struct {
+	Period uint64 // that it retains for; nothing is retained for period 0, since no stamp is earlier
 	// Brief says that the period is an earlier one than the build's own, and that blobs are to be stamped with it.
 	Brief bool
 	// AllStamped says that only the blobs of backdated entries can have earlier stamps than the build needs.
 	AllStamped bool
 
-	period   content.Period
-	accepted uint64 // the build's ledger index
-	fresh    uint64 // entries after this index were recorded in the build's period, or later
+	stamp    content.Period // that it gives blobs; Period differs only if this is 0: see UntrustingRetention
+	accepted uint64         // the build's ledger index
+	fresh    uint64         // entries after this index were recorded in the build's period, or later
 }
 
-// SeasonOf takes the period and the ledger index of a build's acceptance.
-func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
+// RetentionOf takes the period and the ledger index of a build's acceptance.
+func (m *Memo) RetentionOf(period content.Period, accepted uint64) Retention {
 	if period == 0 {
-		return Season{}
+		return Retention{}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -62,28 +63,31 @@ func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
 	} else if m.period == period {
 		m.began = min(m.began, accepted)
 	}
-	return Season{Number: uint64(period), period: period, accepted: accepted, fresh: min(m.began, accepted)}
+	return Retention{Period: uint64(period), stamp: period, accepted: accepted, fresh: min(m.began, accepted)}
 }
 
-// SeasonAhead is for no build. It does not know when the period began, and so takes no step's receipts on trust.
-func (m *Memo) SeasonAhead(period content.Period) Season { return m.SeasonOf(period, math.MaxUint64) }
-
-func (s Season) stamper(world World) Stamper {
-	return Stamper{World: world, Period: s.period, Brief: s.Brief}
+// RetentionAhead is for no build. It does not know when the period began, and so takes no step's receipts on trust.
+func (m *Memo) RetentionAhead(period content.Period) Retention {
+	return m.RetentionOf(period, math.MaxUint64)
 }
 
-func (s Season) isAhead() bool { return s.accepted == math.MaxUint64 }
+func (s Retention) stamper(world World) Stamper {
+	return Stamper{World: world, Period: s.stamp, Brief: s.Brief}
+}
 
-// WarySeason is for a build that another cluster may have accepted. It takes no step's receipts on trust, since those may
-// be that cluster's, and so it must not tell the Memo when its period began. Stamps of period 0 serve period 1 too.
-func (m *Memo) WarySeason(period content.Period) Season {
+func (s Retention) isAhead() bool { return s.accepted == math.MaxUint64 }
+
+// UntrustingRetention is for a build that another cluster may have accepted. It takes no step's receipts on trust,
+// since those may be that cluster's, and so it must not tell the Memo when its period began.
+// Stamps of period 0 serve period 1 too.
+func (m *Memo) UntrustingRetention(period content.Period) Retention {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if max(m.period, m.wary) < period {
-		m.wary = period
+	if max(m.period, m.untrusted) < period {
+		m.untrusted = period
 		m.graphs.Doubt()
 	}
-	return Season{Number: uint64(max(period, 1)), period: period, fresh: math.MaxUint64}
+	return Retention{Period: uint64(max(period, 1)), stamp: period, fresh: math.MaxUint64}
 }
 
 func (m *Memo) latestPeriod() content.Period {

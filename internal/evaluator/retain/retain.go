@@ -39,12 +39,12 @@ var ErrCollected = errors.New("the outputs of a hit have been collected")
 
 // A Keeper serves one build.
 type Keeper struct {
-	memo   *Memo
-	season Season
-	sight  step.Sight
-	graph  *graph.Graph
-	loader *load.Loader
-	world  World
+	memo      *Memo
+	retention Retention
+	sight     step.Sight
+	graph     *graph.Graph
+	loader    *load.Loader
+	world     World
 
 	sources  []content.Node  // the build's recipe, until it is retained
 	hits     []*graph.Result // not yet retained
@@ -52,12 +52,13 @@ type Keeper struct {
 	losses
 }
 
-// NewKeeper takes the build's recipe, and a graph that was given the season's number.
+// NewKeeper takes the build's recipe, and a graph that was given the retention's period.
 func NewKeeper(
-	recipe content.Ref, season Season, sight step.Sight, g *graph.Graph, loader *load.Loader, memo *Memo, world World,
+	recipe content.Ref, retention Retention, sight step.Sight,
+	g *graph.Graph, loader *load.Loader, memo *Memo, world World,
 ) *Keeper {
-	k := &Keeper{memo: memo, season: season, sight: sight, graph: g, loader: loader, world: world}
-	if season.Number > 0 && !season.AllStamped {
+	k := &Keeper{memo: memo, retention: retention, sight: sight, graph: g, loader: loader, world: world}
+	if retention.Period > 0 && !retention.AllStamped {
 		k.sources = []content.Node{{Ref: recipe, Kind: content.KindRecipe}}
 	}
 	return k
@@ -90,7 +91,7 @@ func (k *Keeper) BeforeRun(ctx context.Context, wants []step.Want, groups []step
 func (k *Keeper) retainCompared(ctx context.Context, wants []step.Want) error {
 	var ids []step.ID
 	for _, want := range wants {
-		if id := cmp.Or(want.Against, want.ID); want.Rerun && k.season.Number > 0 && !k.IsLost(id) {
+		if id := cmp.Or(want.Against, want.ID); want.Rerun && k.retention.Period > 0 && !k.IsLost(id) {
 			ids = append(ids, id)
 		}
 	}
@@ -115,7 +116,7 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 	}
 	gone, _, err = k.retainTrees(ctx, roots, nil)
 	if _, atLimit := errors.AsType[*step.Failure](err); atLimit && k.graph == nil { // of a build that has ended at one
-		found, err := k.season.stamper(k.world).Trees(ctx, roots)
+		found, err := k.retention.stamper(k.world).Trees(ctx, roots)
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +153,7 @@ func (k *Keeper) AtFailure(ctx context.Context) error {
 	for entry := range k.graph.Recipes.Entries {
 		roots = AppendAll(roots, entry)
 	}
-	_, err = k.season.stamper(k.world).Trees(ctx, roots)
+	_, err = k.retention.stamper(k.world).Trees(ctx, roots)
 	return err
 }
 
@@ -180,10 +181,10 @@ func (k *Keeper) collect() {
 	for _, result := range k.graph.Retain {
 		entry := &result.Entry
 		switch fresh := k.isFresh(result); {
-		case result.Retained.Load() >= k.season.Number:
+		case result.Retained.Load() >= k.retention.Period:
 		case fresh && !hasTree(entry), entry.Observed != content.Ref{} && k.isRetained(entry.ID):
 			k.noteRetained(result)
-		case fresh && entry.Index > k.season.accepted:
+		case fresh && entry.Index > k.retention.accepted:
 			k.recorded = append(k.recorded, result)
 		default:
 			k.hits = append(k.hits, result)
@@ -197,21 +198,21 @@ func hasTree(entry *step.Entry) bool {
 }
 
 func (k *Keeper) isFresh(result *graph.Result) bool {
-	early := result.Entry.Backdate > 0 && result.Entry.Backdate < k.season.period
-	return result.Entry.Index > k.season.fresh && !result.Matched && !early
+	early := result.Entry.Backdate > 0 && result.Entry.Backdate < k.retention.stamp
+	return result.Entry.Index > k.retention.fresh && !result.Matched && !early
 }
 
 func (k *Keeper) isRetained(key content.Digest) bool {
-	season, ok := k.memo.retained.Get(key)
-	return ok && season >= k.season.Number
+	period, ok := k.memo.retained.Get(key)
+	return ok && period >= k.retention.Period
 }
 
 func (k *Keeper) isKnown(node *content.Node) bool { return k.isRetained(keyOf(node.Digest, node.Kind)) }
 
 // noteRetained may lose a race with a later build, which costs that only time.
 func (k *Keeper) noteRetained(result *graph.Result) {
-	if result.Retained.Load() < k.season.Number {
-		result.Retained.Store(k.season.Number)
+	if result.Retained.Load() < k.retention.Period {
+		result.Retained.Store(k.retention.Period)
 	}
 }
 
@@ -219,7 +220,7 @@ func (k *Keeper) noteRetained(result *graph.Result) {
 func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []content.Node, missing []content.Ref) error {
 	roots := append(make([]content.Node, 0, len(sources)+len(results)), sources...)
 	for _, result := range results {
-		if result.Retained.Load() < k.season.Number {
+		if result.Retained.Load() < k.retention.Period {
 			roots = appendBlobs(roots, &result.Entry, k.isFresh(result))
 		}
 	}
@@ -246,7 +247,7 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 		}
 		// Each new tree gives a workspace step a new Result of the same entry.
 		if k.noteRetained(result); result.Entry.Observed != (content.Ref{}) {
-			k.memo.retained.Replace(result.Entry.ID, k.season.Number)
+			k.memo.retained.Replace(result.Entry.ID, k.retention.Period)
 		}
 	}
 	return err
@@ -301,7 +302,7 @@ func (k *Keeper) retainWalk(
 	}
 	// A tree that could not be opened may have come back since, but what is below it has not been stamped.
 	missing = slices.Concat(missing, tree.unopened)
-	unstamped, err := k.season.stamper(k.world).stamp(ctx, without(tree.refs, missing))
+	unstamped, err := k.retention.stamper(k.world).stamp(ctx, without(tree.refs, missing))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -310,10 +311,10 @@ func (k *Keeper) retainWalk(
 	gone := tree.above(missing)
 	tree.eachKey(func(ref content.Ref, key content.Digest) {
 		if !gone[ref] {
-			k.memo.retained.Replace(key, k.season.Number)
+			k.memo.retained.Replace(key, k.retention.Period)
 		}
 	})
-	if k.season.isAhead() { // marks end with their period too, and the first client would ask about every file
+	if k.retention.isAhead() { // marks end with their period too, and the first client would ask about every file
 		k.world.Suggest(ctx, &content.Upload{Trees: tree.trees()})
 	}
 	return gone, missing, nil

@@ -6,6 +6,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo/memotest"
 )
 
-func TestSeasonsWeighWhatTheyKeep(t *testing.T) {
+func TestMemosWeighWhatTheyKeep(t *testing.T) {
 	memotest.Check(t, NewMemo(8<<20, nil).retained, 200_000, func(int) uint64 { return 1 })
 }

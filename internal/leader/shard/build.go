@@ -8,21 +8,22 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// stallTicks is how many ticks in a row must find a build waiting for resources.
+// stallTicks is how many ticks in a row must find a build waiting for resources before it counts as stalled.
+// That is a second, which no ordinary call of the cache takes.
 const stallTicks = 10
 
 // A build is what outlasts both its evaluations and the streams.
 type build struct {
-	handle  Handle
-	mark    Mark
+	handle  Handle // its name in Orders and Reports
+	mark    Mark   // its name in the evidence of crashes
 	term    uint64 // of the leader that first assigned it
 	request evaluator.Request
-	dropped bool
+	dropped bool // the Shard has let go of it, though a queue may still hold it
 
 	evaluation *Evaluation // nil before the start, after the end, and while it is evicted
 	ending     *Update     // its result or error
-	latest     Status
-	waited     int // ticks
+	latest     Status      // as its evaluation last told; see status
+	waited     int         // the ticks in a row that have found it waiting for resources
 
 	evaluations uint32                    // that it has had
 	wants       wantSet                   // not yet answered
@@ -36,7 +37,7 @@ type build struct {
 
 	guess      *guess             // nil for a real build
 	generators map[step.ID]*guess // those with speculate that it has wanted
-	guesses    []*build
+	guesses    []*build           // that are evaluated for it; maxGuesses at most
 
 	eviction
 	outbox
@@ -146,8 +147,8 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 	defer s.chargePages(b, b.wants.bytes())
 	e, anyFailed := b.evaluation, false
 	for _, answer := range answers {
-		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
-			s.told = entry
+		if entry := answer.Entry; entry != nil && (s.lastAnswer == nil || entry.Index > s.lastAnswer.Index) {
+			s.lastAnswer = entry
 		}
 		if b.generators != nil {
 			s.noteGenerated(b, answer)

@@ -33,7 +33,7 @@ type Evaluation struct {
 	build    *build // nil for a query
 	request  evaluator.Request
 	memo     *evaluator.Memo
-	activity atomic.Uint32
+	activity atomic.Uint32 // an Activity
 	// Another evaluation has woken it, for Pause.
 	unpaused atomic.Bool
 	// The ledger had all reruns that it has heard of by this index.
@@ -43,17 +43,18 @@ type Evaluation struct {
 
 	// The Shard's lock guards these.
 	task     Task
-	news     evaluator.News
-	resting  bool
-	busy     bool // it counts in Load.Busy
-	woken    time.Time
-	bytes    int64 // that it is charged
-	asked    int64
-	reserved int64 // the least that it is charged, until it rests
-	reran    bool  // it has wanted reruns, whose outcomes cannot be derived again
+	news     evaluator.News // that it has yet to take
+	resting  bool           // it waits for news
+	busy     bool           // it counts in Load.Busy
+	woken    time.Time      // since when it counts as evaluating
+	bytes    int64          // that it is charged
+	asked    int64          // the bytes that it last said it holds
+	reserved int64          // the least that it is charged, until it rests
+	reran    bool           // it has wanted reruns, whose outcomes cannot be derived again
 }
 
 // unreadablePause is the time between two evaluations of a build, if the first could not read the ledger's copy.
+// It is as long as stallTicks, so that the leader can hear of the stall and move the build.
 const unreadablePause = time.Second
 
 // Run evaluates the build.
@@ -167,7 +168,7 @@ func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWa
 
 func (w *world) Facts() uint64 { return w.Position().Facts }
 
-// copyPoll is the time between two looks at a copy of the ledger that lags.
+// copyPoll is the time between two looks at a copy of the ledger that lags. A commit takes about as long.
 const copyPoll = 5 * time.Millisecond
 
 // awaitCopy returns once the ledger's copy has the fact with an index.
@@ -274,8 +275,8 @@ func (w *world) Pause(ctx context.Context) (err error) {
 // such builds would otherwise all wake for every commit. The more they want, the less often each wakes.
 const (
 	manyWants    = 512
-	minPause     = 10 * time.Millisecond
-	pausePerWant = 50 * time.Nanosecond
+	minPause     = 10 * time.Millisecond // little beside the time that so many steps take
+	pausePerWant = 50 * time.Nanosecond  // of all builds: eight million, as in a cold storm, make it 0.4 s
 )
 
 func (s *Shard) batchPause(e *Evaluation) time.Duration {

@@ -18,10 +18,10 @@ type heldGroup struct {
 	serial  uint64      // in the order in which they came
 	tasks   []*heldTask // by place
 	serials []uint64    // of their steps
-	bytes   int64
-	builds  int
-	paidOn  *session // on which all its tasks have a payer
-	sent    bool     // to some leader
+	bytes   int64       // that it weighs
+	builds  int         // that wait for it
+	paidOn  *session    // on which all its tasks have a payer
+	sent    bool        // to some leader
 }
 
 // A groupPlace is where a step is in a group.
@@ -33,7 +33,7 @@ type groupPlace struct {
 // A groupWant is one build's wait for members of a group.
 type groupWant struct {
 	held         *heldGroup
-	open, unsent step.Mask
+	open, unsent step.Mask // the members that have no answer, and those that the session has yet to hear of
 	asked        step.Mask // by the evaluation of that number
 	by           uint32
 }

@@ -16,15 +16,16 @@ import (
 //   - It outlasts its generator until the build has come to rest, so that its running steps pass to the build.
 type guess struct {
 	speculate.Occasion
-	of       *build
-	answered bool // its generator is
-	rested   int  // ticks since then at which the build was at rest
+	of       *build // the real one
+	answered bool   // its generator is
+	rested   int    // ticks since then at which the build was at rest
 }
 
 const (
 	// A guess has the handle of its build, and its own number above guessShift.
 	guessShift, maxGuesses = 56, 255
-	handOverTicks          = 3
+	// handOverTicks lets the wants of a build at rest reach the cells before those of its guess are withdrawn.
+	handOverTicks = 3
 	// roomForGuesses is the part of the memory beyond which there are none.
 	roomForGuesses = 0.5
 )

@@ -18,16 +18,16 @@ func (s *Shard) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes
 var errNoRoom = errors.New("other builds fill the scheduler's memory")
 
 type memory struct {
-	used      int64 // by evaluations, those for questions too
-	wants     int64 // by unanswered wants
-	count     int   // of those
-	tasks     map[*step.Task]*heldTask
-	groups    map[*step.Group]*heldGroup
-	steps     step.Table[*heldStep]
-	serial    uint64        // of the last of those, or of the last group
-	allowance int64         // of the leader's memory, as it last said
-	revived   []*build      // they wait for room, in order
-	heavy     []*Evaluation // questions, in order: only the first may hold much
+	used      int64                      // by evaluations, those for questions too
+	wants     int64                      // by unanswered wants
+	count     int                        // of those
+	tasks     map[*step.Task]*heldTask   // that some want or group holds
+	groups    map[*step.Group]*heldGroup // that some build waits for
+	steps     step.Table[*heldStep]      // the identities of those tasks
+	serial    uint64                     // of the last of those, or of the last group
+	allowance int64                      // of the leader's memory, as it last said
+	revived   []*build                   // they wait for room, in order
+	heavy     []*Evaluation              // questions, in order: only the first may hold much
 }
 
 type eviction struct {

@@ -24,33 +24,33 @@ const (
 // A session is the time of one stream.
 type session struct {
 	stream      Stream
-	term, index uint64
+	term, index uint64 // the leader's term, and how far its ledger had come when it connected
 	orders      uint64 // received
 	open        bool   // the copy has caught up with the leader
-	greeted     bool
-	due         bool // a Report is, even without news
+	greeted     bool   // the first Report has gone
+	due         bool   // a Report is, even without news
 	// Builds take turns. Those with fresh news go first, so that a small build never waits for a storm of wants.
 	fresh, backlog []*build
-	untaken        int   // wants
-	sent           int64 // what the leader holds of its wants
-	released       []*step.Task
-	releasedGroups []*step.Group
+	untaken        int           // wants that were sent and are not yet Taken; see maxUntaken
+	sent           int64         // the bytes that the leader holds of its wants; see memory.allowance
+	released       []*step.Task  // for the next Report
+	releasedGroups []*step.Group // likewise
 }
 
 // An outbox is what one session has yet to hear of a build.
 type outbox struct {
-	session      *session // on which the build was assigned
-	account      *account
-	queued       bool
-	blocked      bool // its next want waits for room on the leader
-	unsent       []unsentWant
-	unsentGroups []*groupWant
-	upcoming     []step.Upcoming
-	ranElsewhere []step.Ran
-	moves        []*wire.RecordMove
-	movesBytes   int
-	reported     Status
-	ended        bool
+	session      *session           // on which the build was assigned
+	account      *account           // what its wants take of the leader's memory
+	queued       bool               // it is in the session's fresh or backlog
+	blocked      bool               // its next want waits for room on the leader
+	unsent       []unsentWant       // in the order in which they were made; isFull bounds them
+	unsentGroups []*groupWant       // likewise; they go after those
+	upcoming     []step.Upcoming    // hints; see extrasDivisor
+	ranElsewhere []step.Ran         // since the last Update
+	moves        []*wire.RecordMove // for the ledger
+	movesBytes   int                // of those; maxMovesBytes at most
+	reported     Status             // in the last Update
+	ended        bool               // an Update has told of its end
 }
 
 func (o *outbox) hasUnsent() bool { return len(o.unsent)+len(o.unsentGroups) > 0 }
@@ -67,7 +67,7 @@ func (s *Shard) Connect(stream Stream, term, index uint64) {
 	if s.session != nil {
 		s.session.stream.HangUp()
 	}
-	s.session, s.inherited = &session{stream: stream, term: term, index: index}, cmp.Or(s.inherited, &index)
+	s.session, s.firstIndex = &session{stream: stream, term: term, index: index}, cmp.Or(s.firstIndex, &index)
 	s.catchUp()
 }
 

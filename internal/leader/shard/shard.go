@@ -27,17 +27,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// TickInterval is the time that one Tick stands for.
+// TickInterval is the time that one Tick stands for. Progress is reported that often, which looks smooth at a terminal.
 const TickInterval = 100 * time.Millisecond
 
 // Config describes a scheduler's means.
 type Config struct {
-	Ledger        *state.State
-	Processors    int
-	MemoBytes     int64
-	BuildsBytes   int64 // for all evaluations together
-	MaxBuildBytes int64 // past which one fails
-	AuditShare    float64
+	Ledger        *state.State // this scheduler's copy
+	Processors    int          // that evaluations may use at once
+	MemoBytes     int64        // for the memo cache
+	BuildsBytes   int64        // for all evaluations together
+	MaxBuildBytes int64        // past which one fails
+	AuditShare    float64      // the part of the hits to offer for a rerun on spare slots
 	// Deaths has, for each of this scheduler's last crashes, the sorted marks that AtWork had just heard of.
 	Deaths [][]Mark
 	AtWork func(Mark) // may be nil
@@ -76,25 +76,25 @@ type Shard struct {
 	config Config
 	host   Host
 
-	mu      sync.Mutex
-	memo    *evaluator.Memo
-	views   *query.Cache
-	history *speculate.History
-	loads   uint64 // of the ledger's copy, when the memo was new
-	builds  map[Handle]*build
-	pending []*build // they wait for the copy to have their acceptance
-	session *session // nil between streams
-	memory  memory
-	load    Load
-	accused Mark
-	// inherited is the ledger index of the first leader that this process has met.
-	inherited *uint64
+	mu      sync.Mutex         // guards all below, and the builds
+	memo    *evaluator.Memo    // what evaluations share, within Config.MemoBytes
+	views   *query.Cache       // the builds that were last asked about: see viewsDivisor
+	history *speculate.History // earlier runs of generators, to guess from; as large as views at most
+	loads   uint64             // of the ledger's copy, when the memo was new
+	builds  map[Handle]*build  // those assigned to it, and their guesses; admission bounds them
+	pending []*build           // they wait for the copy to have their acceptance
+	session *session           // nil between streams
+	memory  memory             // what the builds take of Config.BuildsBytes
+	load    Load               // for the next Report
+	accused Mark               // as in the last Orders
+	// firstIndex is the ledger index of the first leader that this process has met.
+	firstIndex *uint64
 
 	serial uint64 // of the last Report
 	// relied has the first Report that follows the last use of each receipt.
-	relied  map[content.Receipt]uint64
-	stamped []content.Receipt // see Report. It is replaced, and never changed
-	told    *step.Entry       // the latest that a leader has answered with
+	relied     map[content.Receipt]uint64
+	stamped    []content.Receipt // see Report. It is replaced, and never changed
+	lastAnswer *step.Entry       // the latest entry that a leader has answered with
 }
 
 // New returns a Shard that has no build.
@@ -118,7 +118,7 @@ func (s *Shard) reset() {
 	s.memo.Graphs.Processors = s.config.Processors
 	s.history = speculate.NewHistory(s.config.MemoBytes / viewsDivisor)
 	s.views = query.NewCache(s.config.MemoBytes/viewsDivisor, s.memo)
-	s.builds, s.relied, s.session, s.told = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
+	s.builds, s.relied, s.session, s.lastAnswer = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
 }
 
 func (s *Shard) sorted() []*build {
@@ -153,11 +153,11 @@ func (s *Shard) catchUp() {
 		s.reset()
 	}
 	if c := s.session; c != nil && !c.open && position.Term == c.term && position.Facts >= c.index {
-		if !s.hasTold() {
+		if !s.hasLastAnswer() {
 			s.reset()
 			return
 		}
-		c.open, c.due, s.told = true, true, nil
+		c.open, c.due, s.lastAnswer = true, true, nil
 		c.stream.Notify()
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(b *build) bool {
@@ -174,14 +174,15 @@ func (s *Shard) catchUp() {
 	})
 }
 
-// hasTold reports whether the copy has the entries that leaders have answered with. It may
+// hasLastAnswer reports whether the copy has the entries that leaders have answered with. It may
 // not, if no barrier covered them before a scheduler lost its disk.
-func (s *Shard) hasTold() bool {
-	if s.told == nil {
+func (s *Shard) hasLastAnswer() bool {
+	if s.lastAnswer == nil {
 		return true
 	}
-	entries, err := s.config.Ledger.Lookup([]step.ID{s.told.ID})
-	return err == nil && entries[0] != nil && entries[0].Index == s.told.Index && entries[0].Recorded.Equal(s.told.Recorded)
+	entries, err := s.config.Ledger.Lookup([]step.ID{s.lastAnswer.ID})
+	return err == nil && entries[0] != nil &&
+		entries[0].Index == s.lastAnswer.Index && entries[0].Recorded.Equal(s.lastAnswer.Recorded)
 }
 
 // Tick lets time pass, and makes a Report due.
@@ -273,7 +274,7 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 // isForeign reports whether a build may have begun under another signing key, and so in other folders of a bucket.
 // A new key takes a restart of every node, so each leader that this process meets came after all such builds.
 func (s *Shard) isForeign(record *wire.Build) bool {
-	return record.GetAcceptedIndex() <= *s.inherited && s.config.MayHaveBucket != nil && s.config.MayHaveBucket()
+	return record.GetAcceptedIndex() <= *s.firstIndex && s.config.MayHaveBucket != nil && s.config.MayHaveBucket()
 }
 
 func (s *Shard) assign(record *wire.Build) {

@@ -203,12 +203,12 @@ var bugs = []bug{
 	},
 	{
 		"a hit that is not retained", "internal/evaluator/graph/resolve.go",
-		"if result.Retained.Load() < rs.config.Season &&", "if false &&",
+		"if result.Retained.Load() < rs.config.RetainedFor &&", "if false &&",
 		collectingStorms,
 	},
 	{
 		"a hit that is retained in one period for all", "internal/evaluator/retain/retain.go",
-		"return ok && season >= k.season.Number", "return ok && season > 0",
+		"return ok && period >= k.retention.Period", "return ok && period > 0",
 		collectingStorms,
 	},
 	{
