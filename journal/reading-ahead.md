@@ -43,6 +43,8 @@ It applies to inputs of at most 4,096 entries that, without their largest file, 
 
 **What it costs.** The reading takes 1.0 ms for each unread megabyte on one core, half of it for the kernel's new pages. A real linker would have spent that itself. The fake one hides it in its sleep, so Day's added wait grows. With seven builders on three busy cores, it was a median of 14 ms for a link and 18 ms for packaging, beside fetches of 26 and 31 ms.
 
+**What it gains.** Three of six builders were stopped for 120 ms of every 128, through a small Day of 426 new steps with outputs of full size. Before the change that took 430 runs, and three links were void after waits of 1.3 to 1.8 s. After it, it took 426. That is one run of each.
+
 **Generators.** Reading all of a generator's inputs would keep it from ever getting [a habit](habits.md). So only its habit is read ahead, with the directories above those files. No configure step had been void on a farm, but one with a new view makes 4,000 round trips, where a link makes 250.
 For 800 files of 40,000, on one core, staging went from 1.6 to 4.3 ms on a builder that had run the last commit. On one that had not, 0.42 s moved from the run to staging. Day pays for that too, and I chose the gate over it.
 
