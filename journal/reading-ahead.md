@@ -46,6 +46,7 @@ It applies to inputs of at most 4,096 entries that, without their largest file, 
 **What it gains.** Three of six builders were stopped for 120 ms of every 128, through a small Day of 426 new steps with outputs of full size. Before the change that took 430 runs, and three links were void after waits of 1.3 to 1.8 s. After it, it took 426. That is one run of each.
 
 **Generators.** Reading all of a generator's inputs would keep it from ever getting [a habit](habits.md). So only its habit is read ahead, with the directories above those files. No configure step had been void on a farm, but one with a new view makes 4,000 round trips, where a link makes 250.
-For 800 files of 40,000, on one core, staging went from 1.6 to 4.3 ms on a builder that had run the last commit. On one that had not, 0.42 s moved from the run to staging. Day pays for that too, and I chose the gate over it.
+For 800 files of 40,000, on one core, staging went from 1.6 to 4.3 ms on a builder that had run the last commit. On one that had not, it went from 26 to 57 ms to 142 to 157 ms, which the step no longer spends itself. Day pays for that too, and I chose the gate over it.
+At first that took 470 ms. I had read the files before listing their directories, and so many look-ups made the server [hand over all 40,000 inodes](warm-storm.md).
 
 **Tests.** `TestALinkNeedsNothingOfAPausedBuilder` stops the builder while a link runs. `TestAGeneratorStartsWithItsHabitInTheKernel` takes the builder's files away at the start.

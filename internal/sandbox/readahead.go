@@ -86,13 +86,14 @@ func (r *readAhead) perform(cancelled func() bool) (done bool) {
 			done = done && err == nil
 		}
 	}
+	// Listings come first. After many look-ups, the server would hand over an inode for every file that it lists.
+	entries := make([]byte, 32<<10)
+	drain(r.Dirs, func(fd int) (int, error) { return unix.Getdents(fd, entries) })
 	// This copies no byte. The kernel asks for only a window or two at a time, so steps' reads never queue behind many.
 	drain(r.Files, func(fd int) (int, error) { return unix.Sendfile(sink, fd, nil, 32*readWindow) })
 	for _, path := range r.Names {
 		fd, _ := open(path, unix.O_PATH)
 		closeDescriptors(fd)
 	}
-	entries := make([]byte, 32<<10)
-	drain(r.Dirs, func(fd int) (int, error) { return unix.Getdents(fd, entries) })
 	return done
 }
