@@ -96,6 +96,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |
 | [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
 | [One wait for the disk in a commit](one-wait-a-commit.md) | The watermark holds a copy of the batch, so both syncs overlap. |
+| [From a result to its dependent](recording-a-result.md) | The hop is seven messages and a commit. The leader no longer speaks to all builders at once, or takes one stall for a slow link. |
 | [Gathering a busy leader's facts](gathering-facts.md) | Half as many commits under load, and no sleep in a sync. |
 | [What memory costs a busy leader](leaders-memory.md) | Garbage in step with the farm, and timings that outlast load. |
 | [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |

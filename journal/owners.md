@@ -62,6 +62,16 @@ After that, three runs had 2,254 builds in flight, of only 500 steps: `--part 0.
 | a host of two cells is paused | 0.36; 2.17 | 2 | 0.3 |
 | all schedulers restart | 0.31; 13.5 | 10 | 8.3 |
 
+On a quiet machine of 32 cores, at 2a2ab7ed, the same three runs **met their targets**. They ran side by side on ten cores each, once, with `--fault-after 58s`, and had 2,132 builds in flight. Nothing had been mended for them, so the misses were the shared cores'.
+
+| fault | added p50; p99; most, s | the latest start of a client, s |
+| --- | --- | --- |
+| the leader is paused | 0.15; 0.60; 1.26 | 0.04 |
+| a follower is paused; we did not check that it was a host | 0.15; 0.80; 0.81 | 0.05 |
+| all schedulers restart | 0.16; 7.15; 8.39 | 3.7 |
+
+After the restart there was a leader within 0.6 s. Builds of full size are still unmeasured: `load in-flight --users 1` had submitted only 784 of its 2,000 when its 230 s were over.
+
 ## What a watcher costs
 
 A cell keeps each build's count of running steps anyway. It finds those that are storing by one walk in each tick, over the few steps that are. That is less than a second count in every waiter would cost. Starts are noted only for builds that somebody follows. So a loop does one comparison for each build in each tick, and one append for each start. I did not time a watcher by itself.

@@ -19,13 +19,13 @@ const (
 // Many goroutines may read phrases, while one appends.
 type dictionary struct {
 	prefix  byte
-	phrases atomic.Pointer[[][]byte] // by their numbers; replaced when one is added
+	phrases atomic.Pointer[[]reader] // by their numbers; replaced when one is added
 	numbers map[string]uint64        // of those phrases, for the goroutine that appends
 }
 
 func (d *dictionary) load(from *disk.Disk, prefix byte) error {
 	d.prefix, d.numbers = prefix, map[string]uint64{}
-	d.phrases.Store(new([][]byte))
+	d.phrases.Store(new([]reader))
 	return from.ScanPrefix(prefix, func(key, phrase []byte) error {
 		if string(key) != string(d.key(d.add(string(phrase)))) {
 			return from.Damaged(errors.New("a dictionary lacks a phrase"))
@@ -39,7 +39,7 @@ func (d *dictionary) key(number uint64) []byte {
 }
 
 func (d *dictionary) add(phrase string) uint64 {
-	phrases := append(*d.phrases.Load(), []byte(phrase))
+	phrases := append(*d.phrases.Load(), reader{data: []byte(phrase), phrase: phrase})
 	d.phrases.Store(&phrases)
 	d.numbers[phrase] = uint64(len(phrases))
 	return uint64(len(phrases))
@@ -58,14 +58,15 @@ func (d *dictionary) append(data []byte, phrase string, batch disk.Batch) []byte
 	return binary.AppendUvarint(data, number)
 }
 
-func (d *dictionary) read(r *reader) []byte {
+// read returns a reader of the next phrase.
+func (d *dictionary) read(r *reader) reader {
 	number, phrases := r.unsigned(), *d.phrases.Load()
 	switch {
 	case number == 0:
-		return r.text()
+		return reader{data: r.text()}
 	case number > uint64(len(phrases)):
 		r.short = true
-		return nil
+		return reader{}
 	}
 	return phrases[number-1]
 }

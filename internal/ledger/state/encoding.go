@@ -179,27 +179,27 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	if traits&traitBackdate != 0 {
 		backdate = content.Period(r.unsigned())
 	}
-	var builder []byte
+	var builder reader
 	layout := r
 	if compact {
 		started += timeOrigin
 		builder = c.builders.read(r)
-		layout = &reader{data: c.layouts.read(r)}
+		layout = new(c.layouts.read(r))
 	} else {
-		builder = r.text()
+		builder.data = r.text()
 	}
 	count := layout.unsigned()
 	if count > uint64(len(r.data)/minBodyBytes) {
 		return nil, errBadEntry
 	}
 	entry := newEntry(int(count))
-	entry.ID, entry.Index, entry.Builder = id, index, shared(builder)
+	entry.ID, entry.Index, entry.Builder = id, index, builder.shared(uint64(len(builder.data)))
 	entry.Ticks, entry.FailedRuns, entry.Backdate = step.Ticks(ticks), int(failedRuns), backdate
 	entry.Reports, entry.Unreproducible = reports, traits&traitUnreproducible != 0
 	entry.Started, entry.Recorded = time.UnixMicro(started), time.UnixMicro(started+took)
 	for i := range entry.Outputs {
 		output := &entry.Outputs[i]
-		output.Name, output.Kind = shared(layout.text()), content.Kind(layout.byte())
+		output.Name, output.Kind = layout.shared(layout.unsigned()), content.Kind(layout.byte())
 		flags := layout.byte()
 		output.Executable, output.Ref = flags&flagExecutable != 0, r.ref()
 		if flags&flagTarget != 0 {
@@ -218,13 +218,21 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	return entry, nil
 }
 
-// shared returns the one copy of a text that many entries repeat.
-func shared(text []byte) string { return unique.Make(string(text)).Value() }
-
 // A reader gives zeros once its data has run short.
 type reader struct {
-	data  []byte
-	short bool
+	data   []byte // that is left
+	short  bool
+	phrase string // all that it began with, if that is in a dictionary
+}
+
+// shared takes a text that many entries repeat, and returns the one copy of it.
+func (r *reader) shared(count uint64) string {
+	text := r.take(count)
+	if r.phrase == "" {
+		return unique.Make(string(text)).Value()
+	}
+	end := len(r.phrase) - len(r.data)
+	return r.phrase[end-len(text) : end]
 }
 
 func (r *reader) take(count uint64) []byte {

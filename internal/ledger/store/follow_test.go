@@ -23,9 +23,10 @@ func usage(b *testing.B) (cpuMicroseconds, bytesWritten float64) {
 }
 
 // BenchmarkFollowing does what every scheduler does for a result: it logs it, applies it, and later compacts it.
-// One iteration is 100 results. Compactions show only after a million, so run it with -benchtime 50000x.
+// One iteration is 250 results, as at 50,000 a second. Compactions show only after a million:
+// run it with -benchtime 8000x.
 func BenchmarkFollowing(b *testing.B) {
-	const results, logBytes = 100, 32 << 20
+	const results, logBytes = 250, 32 << 20
 	s, err := Lock(Config{FS: vfs.Default, Dir: b.TempDir(), Machine: new(ledgertest.Machine), CacheBytes: 1536 << 20})
 	if err == nil {
 		defer func() { _ = s.Disk.Close() }()
