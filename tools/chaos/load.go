@@ -22,22 +22,24 @@ var priorities = []string{"", "batch", "", "batch", "urgent"}
 
 // load is a number of clients that each run one scenario after another.
 type load struct {
-	client    record.Client
-	sites     []record.Site // among which the clients are spread
-	programs  []string      // and so they are among these releases
-	seed      uint64
-	clients   int
-	probers   int            // further clients, which only probe
-	pause     time.Duration  // the mean rest between one client's scenarios
-	retention time.Duration  // 0 if nothing will be collected
-	retain    time.Duration  // that some builds ask for, or 0
-	mirror    string         // its address, if there is one
-	bucket    *faults.Bucket // if there is one to damage
+	client         record.Client
+	sites          []record.Site // among which the clients are spread
+	programs       []string      // and so they are among these releases
+	seed           uint64
+	clients        int
+	probers        int            // further clients, which only probe
+	pause          time.Duration  // the mean rest between one client's scenarios
+	retention      time.Duration  // 0 if nothing will be collected
+	retain         time.Duration  // that some builds ask for, or 0
+	mirror         string         // its address, if there is one
+	bucket         *faults.Bucket // if there is one to damage
+	again, history bool
+	upgraded       func() bool // whether the cluster has what only the newest release can do
 
 	later func(time.Duration, func() error) // acts at a later time, unless the load has ended
 	run   string
 
-	scenarios, actions, probes, images, damages, fetches atomic.Int64
+	scenarios, actions, probes, images, damages, fetches, retries atomic.Int64
 }
 
 // until starts scenarios until stop is closed, and returns when the last has ended.
@@ -97,6 +99,16 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 		_, err := l.client.Ask(ctx, record.OpTrace, record.AllEntries)
 		return err
 	})
+	if l.history {
+		client := l.client
+		client.Program = l.newest()
+		repeat(func() time.Duration { return max(time.Second, time.Since(began)/40) }, func() error {
+			if !l.upgraded() {
+				return nil
+			}
+			return askAboutThePast(ctx, client)
+		})
+	}
 	return group.Wait()
 }
 
@@ -107,6 +119,9 @@ func (l *load) scenario(s session, rng *rand.Rand) (err error) {
 	}
 	if l.mirror != "" && s.client.Program == l.newest() && rng.IntN(3) == 0 {
 		return l.fetch(s, rng)
+	}
+	if l.again && s.client.Program == l.newest() && l.upgraded() && rng.IntN(3) == 0 {
+		return l.retry(s, rng)
 	}
 	n := int(l.scenarios.Add(1))
 	oneIn := func(n int) bool { return rng.IntN(n) == 0 }

@@ -39,6 +39,7 @@ type settings struct {
 	starvings, crowding           int
 	nonVoters, sharedSteps        int
 	loopback, mirror              bool
+	again, history                bool
 	faults                        []string
 	builderCache, schedulerMemory int64
 }
@@ -144,6 +145,13 @@ func (s settings) check(ctx context.Context, client record.Client) (*audit.Verdi
 	if err := audit.Collect(ctx, client, s.clients, s.clocks.Retention); err != nil {
 		return nil, err
 	}
+	if s.history {
+		time.Sleep(countingTime)
+		client.Program, client.Final = cmp.Or(s.next, s.program), true
+		if err := askAboutThePast(ctx, client); err != nil {
+			return nil, err
+		}
+	}
 	events, err := client.Log.Events()
 	if err != nil {
 		return nil, err
@@ -174,6 +182,9 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 	if s.mirror && (!s.loopback || s.next != "") {
 		return nil, errors.New("--mirror needs --loopback, and no upgrade")
 	}
+	if s.history && s.clocks.Retention > 0 {
+		return nil, errors.New("--history needs the whole run to be remembered, and so takes no --retention")
+	}
 	if s.retain > s.clocks.Retention {
 		return nil, errors.New("--retain needs a --retention that is no shorter")
 	}
@@ -198,7 +209,7 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 			}
 			calm, recovered := make(chan struct{}), false
 			l := s.newLoad(client, cluster.Users...)
-			l.bucket = cluster.Bucket
+			l.bucket, l.again, l.history, l.upgraded = cluster.Bucket, s.again, s.history, cluster.Upgraded
 			if s.mirror {
 				stop, err := l.startMirror(ctx)
 				if err != nil {

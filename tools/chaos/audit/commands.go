@@ -114,27 +114,3 @@ func (v *Verdict) exitCode(e record.Event) {
 		v.Broke(promise, "want exit %d: %s", want, quote(e))
 	}
 }
-
-// keys checks that one user's key is one build, and that no other submission is given that build.
-func (v *Verdict) keys(h *history) {
-	type key struct{ user, key string }
-	ids, firsts := map[key]string{}, map[string]record.Event{}
-	for _, e := range h.events {
-		if e.Op != record.OpBuild || e.Job == nil {
-			continue
-		}
-		id, k := record.Answer[record.Build](e).ID, key{e.Job.User, e.Job.Key}
-		if id == "" {
-			continue
-		}
-		if earlier := ids[k]; k.key != "" && earlier != "" && earlier != id {
-			v.Broke(record.Kept, "the key of build %s now gives another: %s", earlier, quote(e))
-		}
-		if first, ok := firsts[id]; !ok {
-			firsts[id] = e
-		} else if k.key == "" || k != (key{first.Job.User, first.Job.Key}) {
-			v.Broke(record.Kept, "build %s was given to both %s and %s", id, cite(first), cite(e))
-		}
-		ids[k] = id
-	}
-}

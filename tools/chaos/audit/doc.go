@@ -80,6 +80,10 @@
 //     trees ask for it, and so does the build that is pinned. Each build is fetched at nine tenths of its own time.
 //   - A fetch gives the right bytes, and fails only for its own URLs. Check: With --mirror, builds share a file, each
 //     with another bad URL first. Only those with no good one may fail.
+//   - Only --again moves a key on, just if its build has failed, and never back. Check: With --again, two commands
+//     at once retry builds that failed, succeeded, were cancelled or still run. With --retain, the first is forgotten early.
+//   - The list of builds, the usage and the flaky steps outlast leaders. Check: With --history, each list has every
+//     accepted build once, and no figure ever falls. After the faults, each build has been counted once.
 //   - A damaged or deleted object of a bucket is made again. Check: With --seaweedfs, all copies of a blob are harmed.
 //     Once cat has missed it, the next build must succeed, and all that it reports must be there.
 //   - A pin needs only one good copy. Check: All but one are harmed, the newest among them, and the blob is fetched two

@@ -26,6 +26,7 @@ type Verdict struct {
 	Conflicts, Orderings                 int
 	Commands, Unreachable, Faults        int
 	Actions, Pins, Reports               int
+	Replaced, Accounts                   int           // builds, by --again; answers about the farm's past
 	Stops, Backups, HeldUp               int           // where runs were watched
 	Windows                              int           // in which users' shares were compared
 	Damaged, Missed                      int           // objects in the bucket, and the blobs that were then found gone
@@ -51,6 +52,7 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 	}
 	v.digests(h)
 	v.pins(h)
+	v.past(h)
 	v.actions(h, clocks.Retention)
 	v.episodes(h)
 	v.conflicts(h, v.trace(h, clocks), clocks)
@@ -82,11 +84,11 @@ func (v *Verdict) Print(w io.Writer) {
 		word = "FAIL"
 	}
 	fmt.Fprintf(w, "%s violations=%d faults=%d builds=%d succeeded=%d failed=%d cancelled=%d excused=%d digests=%d files=%d "+
-		"entries=%d snapshots=%d conflicts=%d orderings=%d actions=%d pins=%d reports=%d stops=%d backups=%d "+
-		"held=%d windows=%d damaged=%d missed=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
+		"entries=%d snapshots=%d conflicts=%d orderings=%d actions=%d pins=%d reports=%d replaced=%d accounts=%d "+
+		"stops=%d backups=%d held=%d windows=%d damaged=%d missed=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
 		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Excused, v.Digests, v.Files,
-		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Actions, v.Pins, v.Reports, v.Stops, v.Backups,
-		v.HeldUp, v.Windows, v.Damaged, v.Missed, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
+		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Actions, v.Pins, v.Reports, v.Replaced, v.Accounts,
+		v.Stops, v.Backups, v.HeldUp, v.Windows, v.Damaged, v.Missed, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
 }
 
 // cite names a command so that it can be found in the record.

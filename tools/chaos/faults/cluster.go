@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +31,8 @@ type Cluster struct {
 	up *exec.Cmd // on loopback
 
 	program, dir string
-	next         string // the program of the next release, if there is one
+	next         string      // the program of the next release, if there is one
+	behind       atomic.Bool // until the cluster has taken that release's protocol
 	network      *network.Network
 	userHosts    []*network.Host
 	removed      []*Node                   // former members, which may still run

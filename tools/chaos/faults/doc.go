@@ -39,6 +39,7 @@
 //   - stall, choke, trickle: Pauses all builders; starves one, but not its steps; lets all receive only 3 to 6 Mbit/s.
 //   - freeze: Gives a builder an ext4 disk and little memory for steps, and freezes that disk. It must be asked for.
 //   - upgrade: With --upgrade-to, after two thirds of the run, takes the remaining nodes to the next release in turn.
+//     If divide is among the faults, that comes next, and a whole third of the run follows.
 //   - crawl: Limits the nodes of a role to between 8 and 40 Mbit/s, until a build with large files and many outputs has ended.
 //   - siege: Cuts off a minority for over a minute, wipes some of it meanwhile, and restarts another cache node.
 //   - moving, moving-old: Cuts off a minority, which falls behind. Others then join it with empty disks for up to 80 s, or with

@@ -120,7 +120,8 @@ func (s Schedule) Maim(ctx context.Context) error {
 
 func (d *director) run(rng *rand.Rand, end time.Time) error {
 	var deck []string // dealt without replacement, so that a short run sees many kinds
-	lastThird := end.Add(-time.Until(end) / 3)
+	third := time.Until(end) / 3
+	lastThird := end.Add(-third)
 	for overlap := false; time.Now().Before(end) || d.cluster.upgrading(); {
 		if len(deck) == 0 {
 			deck = shuffled(rng, d.kinds)
@@ -153,6 +154,10 @@ func (d *director) run(rng *rand.Rand, end time.Time) error {
 		}
 		if err != nil {
 			return err
+		}
+		if kind == record.Upgrade && slices.Contains(d.kinds, division) {
+			// The upgrade may have taken the rest of the time, and only now can the farm be divided.
+			deck, end = slices.Insert(deck, 0, division), time.Now().Add(third)
 		}
 		d.stale = d.stale || replaces
 	}

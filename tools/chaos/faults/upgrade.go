@@ -14,7 +14,11 @@ import (
 func (c *Cluster) UpgradeTo(program string) {
 	c.program, c.next = c.Nodes[0].Argv[0], program
 	c.withRole(cache)[0].holdsBack = true
+	c.behind.Store(true)
 }
+
+// Upgraded reports whether no upgrade is still to come or under way. It is safe for concurrent use.
+func (c *Cluster) Upgraded() bool { return !c.behind.Load() }
 
 func (c *Cluster) upgrading() bool { return c.next != "" && c.next != c.program }
 
@@ -49,6 +53,7 @@ func (s *strike) finishUpgrade() error {
 		status := record.Answer[record.Status](e)
 		ahead := func(n record.Node) bool { return n.Protocol > status.Protocol }
 		if err != nil || whole && !slices.ContainsFunc(status.Nodes, ahead) {
+			c.behind.Store(false)
 			return err
 		}
 		if time.Since(began) > s.client.Patience {

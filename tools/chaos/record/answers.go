@@ -55,6 +55,7 @@ type Step struct {
 	Log      string    `json:"log"`
 	Reports  Outputs   `json:"reports"`
 	Attempts int       `json:"attempts"`
+	Flaky    bool      `json:"flaky"`
 }
 
 // Digests lists the step's outputs and reports, and its log if it printed anything.
@@ -119,6 +120,27 @@ type Stored struct {
 type Pin struct {
 	Name string `json:"name"`
 	Lost bool   `json:"lost"`
+}
+
+// Listed is a line of builds.
+type Listed struct {
+	ID    string `json:"id"`
+	State string `json:"state"`
+	User  string `json:"user"`
+}
+
+// Usage is a line of usage.
+type Usage struct {
+	User        string  `json:"user"`
+	Builds      int     `json:"builds"`
+	SlotSeconds float64 `json:"slot_seconds"`
+}
+
+// Flaky is a line of flaky.
+type Flaky struct {
+	Name   string `json:"name"`
+	Failed int    `json:"failed"`
+	Passed int    `json:"passed"`
 }
 
 // Action is how a call at a gateway ended.

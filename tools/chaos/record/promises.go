@@ -20,6 +20,7 @@ const (
 	Gateway     Promise = "gateways"
 	OldDisk     Promise = "a disk that may be old"
 	RunsOnce    Promise = "an identity runs once"
+	Past        Promise = "the farm's past"
 	Commands    Promise = "commands"
 	Recovery    Promise = "recovery"
 	Overload    Promise = "overload"

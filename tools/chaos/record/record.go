@@ -34,6 +34,9 @@ const (
 	OpPin       Op = "pin" // Subject is what is pinned, and Args begins with the name
 	OpUnpin     Op = "unpin"
 	OpPins      Op = "pins"
+	OpBuilds    Op = "builds"
+	OpUsage     Op = "usage"
+	OpFlaky     Op = "flaky"
 	OpBazelrc   Op = "bazelrc"
 	OpLookUp    Op = "look-up" // at a gateway, as are the next five
 	OpExecute   Op = "execute"
@@ -70,6 +73,9 @@ const (
 
 // AllEntries is the subject of a trace command that lists the whole trace.
 const AllEntries = "--all"
+
+// AllBuilds is the subject of a builds command that lists them all.
+const AllBuilds = "--limit=0"
 
 // Event is one line of a record.
 type Event struct {

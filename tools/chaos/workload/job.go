@@ -67,6 +67,7 @@ type Job struct {
 
 	User    string `json:"user"`
 	Key     string `json:"key,omitempty"`
+	Again   bool   `json:"again,omitempty"`
 	Detach  bool   `json:"detach,omitempty"`
 	Check   bool   `json:"check,omitempty"` // only for a recipe that has been built
 	NoRetry bool   `json:"no_retry,omitempty"`
@@ -84,6 +85,9 @@ func (j Job) Flags() []string {
 	flags := []string{"--user", j.User}
 	if j.Key != "" {
 		flags = append(flags, "--key", j.Key)
+	}
+	if j.Again {
+		flags = append(flags, "--again")
 	}
 	if j.Detach {
 		flags = append(flags, "--detach")
