@@ -56,6 +56,7 @@ type checker struct {
 	entries   []*step.Entry // in order, since maps have none
 	builds    map[string]*wire.Build
 	buildIDs  []string
+	retries   []*order // with --again
 	recipes   map[content.Ref]*model.Value
 	cancelled map[string]bool
 	imagesHad map[string][]content.Digest           // by build
@@ -136,6 +137,7 @@ func (k *checker) leads(term uint64, ledger *state.State) {
 		k.noteEntry(entry)
 		return nil
 	}))
+	k.findReplacements(ledger)
 	for _, id := range k.buildIDs {
 		record, err := ledger.Build(id)
 		k.cluster.must(err)
@@ -179,8 +181,15 @@ func sameEntry(a, b *step.Entry) bool {
 
 // ordered notes a build that is about to be submitted.
 func (k *checker) ordered(o *order) {
-	if k.recipes[o.recipe.Ref] = o.recipe; !slices.Contains(k.buildIDs, o.id()) {
-		k.buildIDs = append(k.buildIDs, o.id())
+	k.recipes[o.recipe.Ref] = o.recipe
+	if k.noteID(o.id()); o.again != 0 {
+		k.retries = append(k.retries, o)
+	}
+}
+
+func (k *checker) noteID(id string) {
+	if !slices.Contains(k.buildIDs, id) {
+		k.buildIDs = append(k.buildIDs, id)
 	}
 }
 
@@ -278,6 +287,7 @@ func (k *checker) noteBuild(record *wire.Build) {
 		k.failf(ruleKept, "%s was accepted or finished twice", record.GetId())
 	}
 	if k.builds[record.GetId()] = record; record.GetResult() == nil {
+		k.noteReplacement(record)
 		k.noteImages(record)
 		k.keep(ruleKept, wire.ToRef(record.GetRequest().GetRecipe()))
 		k.claim(record.GetId(), wire.ToRef(record.GetRequest().GetRecipe()))

@@ -82,6 +82,11 @@
 //
 // TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
 //
+// # Retries
+//
+// TestStormsOfRetries submits a few keys over and over, mostly with --again. A key may move on only from a failed
+// build, and once for each command, however often that repeats its submission. It never goes back.
+//
 // # A fleet
 //
 // TestStormsOfAFleet adds priorities, builds that supersede others, builders that get notice, and one that is ten times slower.

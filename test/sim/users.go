@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -34,13 +35,17 @@ type order struct {
 	canary      bool
 	priority    wire.Priority
 	group       string
-	staysPinned bool // if it is pinned at all
+	staysPinned bool   // if it is pinned at all
+	again       uint64 // not 0 with --again, and then this command's own number
 
 	accepted bool
+	given    string // the build that the key named
 	result   *wire.BuildResult
 }
 
-func (o *order) id() string { return o.user + "/" + o.key }
+func (o *order) keyID() string { return o.user + "/" + o.key }
+
+func (o *order) id() string { return cmp.Or(o.given, o.keyID()) }
 
 func (o *order) request() *wire.BuildRequest {
 	return &wire.BuildRequest{
@@ -114,10 +119,13 @@ func (u *users) build(o *order) *order {
 
 // submit returns false if the key belongs to another request.
 func (u *users) submit(s *store, o *order) bool {
+	safe := u.cluster.checker.safe
 	for bundle, roots := bundleOf(o.recipe); ; s.task.Sleep(reconnectPause) {
 		upload, err := s.Upload(context.Background(), bundle, roots)
 		u.cluster.must(err)
-		accepted := &wire.BuildAccepted{Id: o.id(), Request: o.request(), Receipts: wire.FromReceipts(upload.Receipts)}
+		accepted := &wire.BuildAccepted{
+			Id: o.keyID(), Request: o.request(), Again: o.again, Receipts: wire.FromReceipts(upload.Receipts),
+		}
 		submitted := atLeader(u, s.task, func(t *term, reply func(leader.Submitted)) {
 			t.leader.Submit(accepted, admission.Terms{Returns: true}, reply)
 		})
@@ -131,7 +139,9 @@ func (u *users) submit(s *store, o *order) bool {
 		if u.Notef("the submission of %s is %s", o.id(), verdict); verdict == state.Stale {
 			continue
 		}
+		o.given = submitted.Build
 		u.cluster.checker.toldVerdict(o, verdict)
+		u.cluster.checker.checkNaming(o, safe)
 		if o.accepted = verdict != state.Differs; o.accepted {
 			s.Suggest(context.Background(), upload)
 		}

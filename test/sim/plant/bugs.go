@@ -18,6 +18,7 @@ const (
 	upgradeStorms    = "TestStormsOfAnUpgrade"
 	overflowStorms   = "TestStormsOfOverflowingBuilds"
 	releaseStorms    = "TestStormsOfTestsAndReleases"
+	retryStorms      = "TestStormsOfRetries"
 	divisionStorms   = "TestStormsOfDivisions$"
 	severalCells     = "TestStormsOfSeveralCells"
 	roamingCells     = "TestStormsOfARoamingCell"
@@ -541,5 +542,25 @@ var bugs = []bug{
 		"hosts: a cell that stays though it is cut from others", "internal/leader/hosts.go",
 		"case c.cutFor > cutPatience:", "case false:",
 		"TestACellLeavesAHostInTrouble",
+	},
+	{
+		"a retry: it replaces a build that still runs", "internal/ledger/state/keys.go",
+		"present.State() == wire.StateFailed", "present.State() != wire.StateSucceeded",
+		retryStorms,
+	},
+	{
+		"a retry: its own repeat replaces its build", "internal/ledger/state/keys.go",
+		"case fact.GetAgain() != 0 && build.GetAgain() == fact.GetAgain():", "case false:",
+		retryStorms,
+	},
+	{
+		"a retry: the key goes back to its first build", "internal/ledger/state/keys.go",
+		"build.GetAcceptedIndex() > present.GetAcceptedIndex(), present == nil", "present == nil",
+		retryStorms,
+	},
+	{
+		"a retry: two in one batch do not see each other", "internal/ledger/state/keys.go",
+		"if id, written := newRows[key]; written {", "if id, written := newRows[key]; written && false {",
+		retryStorms,
 	},
 }

@@ -1,0 +1,7 @@
+package sim
+
+import "testing"
+
+func TestStormsOfRetries(t *testing.T) {
+	mustReach(t, runStorms(t, seedsOver(3), retryStorm), tallyReplacements)
+}
