@@ -28,7 +28,9 @@ func (l *load) retry(s session, rng *rand.Rand) error {
 		job.Shape, s.client.Reports = workload.Coin, true
 	}
 	first := job
-	first.Retain = l.retain // the key must go on naming a later build, once this one is forgotten
+	if job.Flaw != "" { // the key must go on naming a later build, once this one is forgotten
+		first.Retain = l.retain
+	}
 	builds := []record.Build{s.submit(first)}
 
 	var last time.Time
