@@ -17,8 +17,10 @@ Release 0.10 divides the farm into cells, moves builds' owners off the leader, a
 | Priorities, two stops and one backup | `fleet`, with `QUARRY_CELLS` |
 | A build with `--retain` is kept for that time, and shortens no other build's and no pin's | `run --retain` |
 | A fetch gives the right bytes, and fails only for its own URLs | `run --mirror` |
+| Only `--again` moves a key on, just if its build has failed, and never back | `run --again`, and `TestStormsOfRetries` in the simulator |
+| The list of builds, the usage and the flaky steps outlast leaders, and count each build once | `run --history` |
 | 0.9 is upgraded with no stop, and can then be divided | `run --upgrade-to` with `divide`, and a test in `test/upgrade` |
-| A retry goes to another builder; a user's builds go in turn; shares of the cache; a brief build's bytes go in time; `--again`; git's index | Not judged under faults. Each has end-to-end tests. |
+| A retry goes to another builder; a user's builds go in turn; shares of the cache; a brief build's bytes go in time; git's index | Not judged under faults. Each has end-to-end tests. |
 
 ## Choices
 
@@ -30,6 +32,12 @@ Release 0.10 divides the farm into cells, moves builds' owners off the leader, a
 
 **The mirror is on loopback.** In the private network it would need a host of its own, and each cut would then excuse a failed fetch.
 
+**Usage is demanded in full only after the faults.** The manual allows "a few seconds", and a new leader may answer just before it has counted the last builds of the old one. During the faults, a figure must never fall, nor exceed what was submitted. The record does not know slot time or stored bytes, so it does not judge their size.
+
+**`--again` and `--history` are flags.** As defaults they would have changed the draws of every run in the suite. The suite has their rules on records written by hand, and the simulator's storm, which is deterministic.
+
+**An upgrade is followed by a division.** Until then that was left to the deck of faults, and a long upgrade left no time for it.
+
 **No test of the suite counts runs through a failover, or compares shares.** A busy machine can cost a run, or a tenth of a share. The suite has a short run with divisions and the mirror, and gives each new rule a spoiled record.
 
 ## That the rules can fail
@@ -37,6 +45,7 @@ Release 0.10 divides the farm into cells, moves builds' owners off the leader, a
 - With the route left out of a restated lease, `cells` reported steps that ran up to 52 times.
 - The rule on the 30 s fired on a real bug. Each cell judged shares by its own slots, so a user with one hung step in each cell was beyond a share in none.
 - The rule on shares fires with three users on three builders of one slot, in three cells: they held 0.65, 1.18 and 1.08 slots. With twelve slots it passes.
+- Four bugs planted in the ledger's rule for keys were caught by the simulator at seeds 1, 4, 10 and 16. One of them needs two retries in one batch of facts.
 
 ## Wrong guesses
 
