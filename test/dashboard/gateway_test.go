@@ -51,7 +51,7 @@ func TestBazelsActionsCountInTheirUsersSlotTimeAlsoUnderTheNextLeader(t *testing
 
 	b.open(root + "usage")
 	b.await("#users tr:nth-child(2)", user)
-	b.awaitTrue("parseFloat(document.querySelector('#users tr:nth-child(2) td:nth-child(4)').textContent) > 0")
+	b.awaitTrue("parseFloat(document.querySelector('#users tr:nth-child(2) td:nth-child(2)').textContent) > 0")
 	b.expect("[...document.querySelectorAll('#busy .running')].some(column => column.getAttribute('height') > 0)")
 	if now := slotSeconds(); now < told {
 		t.Errorf("the next leader knows of %v s, and the last one told of %v s", now, told)
