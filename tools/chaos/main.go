@@ -183,8 +183,8 @@ func faultFlags(f *pflag.FlagSet, s *settings) {
 	// Finds keys that name the wrong build. Off, since it takes a third of the load from the other scenarios. Turn it on
 	// after a change to keys. See journal/checking-cells.md.
 	f.BoolVar(&s.again, "again", false, "also retry failed builds with --again, by two commands at once")
-	// Finds builds that a failover loses or counts twice. Off, since it cannot go with --retention, and adds 10 s. Turn it
-	// on after a change to usage or to the list of builds. See journal/checking-cells.md.
+	// Finds builds that a failover loses or counts twice. Off, since it cannot go with --retention, and adds 10 s.
+	// Turn it on after a change to usage or to the list of builds. See journal/checking-cells.md.
 	f.BoolVar(&s.history, "history", false, "also ask for the builds, the usage and the flaky steps")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")

@@ -81,7 +81,8 @@
 //   - A fetch gives the right bytes, and fails only for its own URLs. Check: With --mirror, builds share a file, each
 //     with another bad URL first. Only those with no good one may fail.
 //   - Only --again moves a key on, just if its build has failed, and never back. Check: With --again, two commands
-//     at once retry builds that failed, succeeded, were cancelled or still run. With --retain, the first is forgotten early.
+//     at once retry builds that failed, succeeded, were cancelled or still run. With --retain, the first is
+//     forgotten early.
 //   - The list of builds, the usage and the flaky steps outlast leaders. Check: With --history, each list has every
 //     accepted build once, and no figure ever falls. After the faults, each build has been counted once.
 //   - A damaged or deleted object of a bucket is made again. Check: With --seaweedfs, all copies of a blob are harmed.

@@ -64,7 +64,7 @@ func (v *Verdict) succession(namings []naming, retries []record.Event) {
 			switch {
 			case earlier.build == b:
 			case inTurn && firsts[b].End.Before(earlier.Start):
-				v.Broke(record.Kept, "the key of build %s went back to %s: %s", earlier.build.id, b.id, quote(later.Event))
+				v.Broke(record.Kept, "the key of build %s went back: %s", earlier.build.id, quote(later.Event))
 			case !earlier.build.mayHaveFailed(later.End) && (inTurn || !b.mayHaveFailed(later.End)):
 				v.Broke(record.Kept, "build %s was replaced before it failed: %s", earlier.build.id, quote(later.Event))
 			}

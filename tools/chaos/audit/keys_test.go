@@ -25,7 +25,7 @@ func TestOnlyARetryOfAFailedBuildMovesAKey(t *testing.T) {
 		forgery{"now gives another", edit(2, func(e *record.Event) { e.Job.Again = false })},
 		forgery{"now gives another", adding(keyed(8, 9, "four", plain, ""), keyed(10, 11, "four", again, ""))},
 		forgery{"was not replaced", adding(keyed(2, 3, "one", again, "step_failed"))},
-		forgery{"went back to one", adding(keyed(8, 9, "one", plain, "step_failed"))},
+		forgery{"three went back", adding(keyed(8, 9, "one", plain, "step_failed"))},
 		forgery{"three was replaced before", adding(keyed(8, 9, "four", again, "step_failed"))},
 		forgery{"three was replaced before", edit(2, func(e *record.Event) { *e = keyed(2, 5, "two", again, "") })},
 	)

@@ -8,18 +8,22 @@ import (
 )
 
 func TestRulesOnTheFarmsPast(t *testing.T) {
-	const one, two = `{"id": "one", "user": "ada", "state": "succeeded"}`, `{"id": "two", "user": "ada", "state": "accepted"}`
+	const one = `{"id": "one", "user": "ada", "state": "succeeded"}`
+	const two = `{"id": "two", "user": "ada", "state": "accepted"}`
 	says := func(at int, stdout string) func(events) events {
 		return edit(at, func(e *record.Event) { e.Stdout = stdout })
+	}
+	final := func(op record.Op, stdout string) record.Event {
+		return during(20, 21, record.Event{Op: op, Final: true, Stdout: stdout})
 	}
 	coin := workload.Job{User: "ada", Shape: workload.Coin}
 	expectCaught(t, Clocks{}, func() events {
 		return events{
 			during(6, 7, record.Event{Op: record.OpBuilds, Stdout: one + two}),
 			during(6, 7, record.Event{Op: record.OpUsage, Stdout: `{"user": "ada", "builds": 1, "slot_seconds": 3}`}),
-			during(20, 21, record.Event{Op: record.OpUsage, Final: true, Stdout: `{"user": "ada", "builds": 2, "slot_seconds": 3}`}),
+			final(record.OpUsage, `{"user": "ada", "builds": 2, "slot_seconds": 3}`),
 			during(6, 7, record.Event{Op: record.OpFlaky}),
-			during(20, 21, record.Event{Op: record.OpFlaky, Final: true, Stdout: `{"name": "coin", "failed": 2, "passed": 1}`}),
+			final(record.OpFlaky, `{"name": "coin", "failed": 2, "passed": 1}`),
 			during(0, 1, built("one", coin, "")), during(0, 9, built("two", coin, "")),
 			listed(`{"name": "coin", "id": "a", "how": "ran", "flaky": true, "started": "1970-01-01T00:16:40Z"}`),
 		}

@@ -88,7 +88,8 @@ func (v *Verdict) Print(w io.Writer) {
 		"stops=%d backups=%d held=%d windows=%d damaged=%d missed=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
 		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Excused, v.Digests, v.Files,
 		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Actions, v.Pins, v.Reports, v.Replaced, v.Accounts,
-		v.Stops, v.Backups, v.HeldUp, v.Windows, v.Damaged, v.Missed, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
+		v.Stops, v.Backups, v.HeldUp, v.Windows, v.Damaged, v.Missed, v.Commands, v.Unreachable, v.Gone,
+		v.Slowest.Round(time.Millisecond))
 }
 
 // cite names a command so that it can be found in the record.
