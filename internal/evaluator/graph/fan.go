@@ -96,6 +96,16 @@ func (f *fan) fits(in *instance) bool {
 	return true
 }
 
+// A fanDraft is the room in which a graph makes one fan after another. It gives up many of them.
+type fanDraft struct {
+	members []member
+	sources []source
+	places  map[[2]uint32]int
+}
+
+// mostDraftSources keeps a draft quick to empty.
+const mostDraftSources = 1024
+
 // A fanMaker reads a fan from the pages. It changes nothing that the graph has come to.
 type fanMaker struct {
 	*fan
@@ -113,7 +123,14 @@ func (r *recipes) makeFan(in *instance, p *pageState, uses []int32) *fan {
 	if !p.isShared() {
 		return nil
 	}
-	m := fanMaker{fan: &fan{members: make([]member, 0, len(uses))}, recipes: r, in: in}
+	draft := r.turn.draft
+	m := fanMaker{fan: &fan{members: draft.members, sources: draft.sources}, recipes: r, in: in, places: draft.places}
+	defer func() {
+		if r.turn.draft = (fanDraft{}); len(m.sources) <= mostDraftSources {
+			clear(m.places)
+			r.turn.draft = fanDraft{m.members[:0], m.sources[:0], m.places}
+		}
+	}()
 	for place, dependency := range uses {
 		if p.Selecting(dependency) != nil {
 			continue
@@ -131,7 +148,9 @@ func (r *recipes) makeFan(in *instance, p *pageState, uses []int32) *fan {
 	if len(m.sources) > max(m.uses/2, 2*len(m.members)) {
 		return (&fan{pages: m.pages}).seal()
 	}
-	return m.seal()
+	made := &fan{pages: m.pages, platform: m.platform, image: m.image}
+	made.members, made.sources = append(made.members, m.members...), append(made.sources, m.sources...)
+	return made.seal()
 }
 
 func (m *fanMaker) locate(likely position, name string) (at position, found bool) {

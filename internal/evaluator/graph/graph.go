@@ -118,6 +118,7 @@ type turn struct {
 	asks   []Ask
 	values []*content.Node // a stack: what the dependencies of those steps give
 	mounts []content.Mount
+	draft  fanDraft
 
 	paused       []*node // in the midst of their first visits, the innermost first
 	unidentified unidentified
