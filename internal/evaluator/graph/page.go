@@ -149,11 +149,12 @@ func (p *Page) weigh() int64 {
 	return p.Bytes() + int64(weight)
 }
 
-// prefetchAfter is how many of a page's steps a walk must begin before it seems that no fan will take the others.
-const prefetchAfter = 8
+// Once a walk has begun a few of a page's steps and a part of the rest, it seems that no fan will take the others.
+// Where fans do, the libraries and their headers are still begun, and a long page has many of those.
+const prefetchAfter, prefetchPart = 6, 8
 
 func (p *pageState) noteBegun() {
-	if p.begun++; p.begun == prefetchAfter {
+	if p.begun++; int(p.begun) == prefetchAfter+p.Len()/prefetchPart {
 		p.prefetch()
 	}
 }
