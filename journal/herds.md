@@ -81,3 +81,22 @@ So the last step was leaving a builder that had its inputs, for fear of a neighb
 Links did not move. Most of their wait is that a herd's variants of one link share a booking, and then a core. Giving each its own would fetch up to 30 MB more for each, from cache nodes that are already the busiest part.
 
 The last step's tail is a builder whose turn to fetch has not come when the step does. A farm at 7 builds a second showed that: its slowest builds staged the last step for 0.9 s. Letting it share a core with one that has the inputs took the model's p99 from 1.06 s to about 0.1 s. That is wrong for a step that computes for long, and the dispatcher cannot tell those apart.
+
+## Variants of a link
+
+The next Day still lost 0.3 s in a link: 156 ms to stage, 42 in its run, and 97 to store. We suspected that links left their bookings, because a builder's busy time is noisy. That was wrong. We logged each lease in a Day with stand-ins, with one cell of 140 builders and a seventh of the repository. With or without noise, the chosen builder lacked only the last archive.
+
+But all 850 links ran on 25 builders. One late archive set free three programs in seven variants each, and those started on three cores in the same instant.
+
+These are single runs of `stand-in-day --part 0.14 --package-scale 7 --builds 200 --rate 4 --seed 3`, with placement's rate of fetching fixed at 120 MB/s. A critical link is one whose end set a last step free. Stand-ins move no bytes, so the time is a model's: 60 ms for each link that starts on the core within 0.1 s, and 100 MB/s for what is missing.
+
+| change | others that start beside a critical link | its time: mean; p90, ms | GB fetched ahead, with the last steps' |
+| --- | --- | --- | --- |
+| none | 3.3 | 274; 600 | 10.5 |
+| A: variants share no booking, as bulky steps do not | 2.0 | 202; 360 | 11.6 |
+| B: large files count eight times in a builder's load, in place of four | 1.6 | 181; 396 | 11.0 |
+| **A and B**, in two runs | 1.9; 1.5 | 196; 360 and 170; 325 | 12.9; 13.0 |
+| A, and a lineage's last 16 booked builders are candidates | 2.1 | 206; 382 | 11.5 |
+| A, B and those candidates | 1.2 | 153; 263 | 12.4 |
+
+The runs differ by about as much as the last four rows do, so we kept the two changes that add no mechanism. They cost a quarter more bytes. We had feared 30 MB for each variant, but a builder that has run other links has most of the archives.

@@ -50,6 +50,47 @@ func TestInputsAreFetchedOnceForAStepThatManyBuildsExpect(t *testing.T) {
 	}
 }
 
+// Builds that share a rebuild have edits of their own. So one late library sets free several steps of the same link.
+func TestVariantsOfALinkAreBookedApart(t *testing.T) {
+	const builds, variants, libraries = 40, 8, 12
+	f := newFarm(t)
+	for i := range 140 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Cores = 1
+	}
+	f.pass(time.Second)
+	links := make([]step.Want, variants)
+	for i := range links {
+		links[i] = wide("link", 1)
+		links[i].ID = content.Sum([]byte("edit " + strconv.Itoa(i)))
+		for library := range libraries {
+			name := strconv.Itoa(library)
+			file := content.File(content.Ref{Digest: content.Sum([]byte(name)), Size: 3 << 20}, false)
+			links[i].Inputs = append(links[i].Inputs, content.Mount{Path: name, Node: file})
+		}
+		links[i].Inputs[0].Node.Digest = links[i].ID
+	}
+	for i := range builds {
+		link := links[i%variants]
+		f.submit(strconv.Itoa(i), "u")
+		f.Expect(strconv.Itoa(i), []step.Upcoming{
+			{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs[:libraries-1]},
+		})
+	}
+	f.flush()
+	fetchers := f.finishPrefetches()
+	for i := range builds {
+		f.Want(strconv.Itoa(i), links[i%variants:][:1])
+	}
+	f.flush()
+	running, most := 0, 0
+	for _, b := range fetchers {
+		running, most = running+len(b.running), max(most, len(b.running))
+	}
+	if len(fetchers) > variants || running != variants || most > 1 {
+		t.Errorf("%d builders fetched ahead, and run %d links, up to %d each", len(fetchers), running, most)
+	}
+}
+
 // linkOfBuild returns a wide link with one input of its own.
 func linkOfBuild(build, own int) step.Want {
 	link := wideLink()

@@ -18,7 +18,8 @@ const (
 // all at once, so bookings count as load when further ones are made.
 //
 // Every build that inherits a rebuild announces the same links, each of which will run once. So builds share a booking,
-// but one for a bulky step only if they know the same inputs, and while those agree. See journal/herds.md.
+// but one for a step with large files only if they know the same inputs, and while those agree. Their own edits make
+// several steps of one link, which would otherwise all start on one core. See journal/herds.md.
 type Booking struct {
 	builder *Builder
 	step    *Step // as far as it is known
@@ -61,7 +62,7 @@ func (p *Placer) Anticipate(s *Step, earlier *Booking, o Options) *Booking {
 	k := earlier // its builder has fetched for s
 	if serves := s.servedBy(o); k == nil || k.builds == 0 || !serves(k) {
 		earlier.Cancel()
-		joins := func(k *Booking) bool { return (!s.bulky() || len(k.step.inputs) == len(s.inputs)) && serves(k) }
+		joins := func(k *Booking) bool { return (s.large == 0 || len(k.step.inputs) == len(s.inputs)) && serves(k) }
 		if at := slices.IndexFunc(s.lineage.bookings, joins); at >= 0 {
 			k = s.lineage.bookings[at]
 		} else if k = p.book(s, o); k == nil {
@@ -84,7 +85,7 @@ func (p *Placer) Anticipate(s *Step, earlier *Booking, o Options) *Booking {
 
 // servedBy returns a test of whether a booking of s's lineage will do for s.
 func (s *Step) servedBy(o Options) func(*Booking) bool {
-	if !s.bulky() {
+	if s.large == 0 {
 		return func(k *Booking) bool { return !k.step.bulky() && o.Suits(k.builder) }
 	}
 	own := make(map[string]content.Digest, len(s.inputs))
@@ -104,7 +105,8 @@ func (s *Step) servedBy(o Options) func(*Booking) bool {
 		return common >= min(len(own), len(other.inputs))
 	}
 	return func(k *Booking) bool {
-		return (k.step.bulky() || k.builder.bulkyPerCore() == 0) && agrees(k.step) && o.Suits(k.builder)
+		hasRoom := k.step.bulky() == s.bulky() || s.bulky() && k.builder.bulkyPerCore() == 0
+		return hasRoom && agrees(k.step) && o.Suits(k.builder)
 	}
 }
 

@@ -118,7 +118,8 @@ func (s *Step) weight() int64 { return s.large + s.rest() }
 
 // load is what s gives a builder's processors to do, as a weight. Large files count for more, since they will be read.
 func (s *Step) load() int64 {
-	const reading = 4
+	// Reading them, and storing what is made of them, is taken to cost half of what fetching them does.
+	const reading = warmShare / 2
 	if s.bulky() { // crowding covers that
 		return s.weight()
 	}
