@@ -22,8 +22,10 @@ import (
 const (
 	// Waits are counted in ticks, so a process that was itself paused blames no node.
 	// Ticks lengthen with a round's age, so that many waiting rounds add little to an overload.
-	minTick       = 10 * time.Millisecond
-	maxTick       = 200 * time.Millisecond
+	minTick = 10 * time.Millisecond
+	maxTick = 200 * time.Millisecond
+	// The pause before failed nodes are asked again doubles between these. It begins short, for a connection that only
+	// needs to be made again, and stays short enough for a node's return to be noticed within a second.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 	// widenTime is how long a round goes without an answer before it supposes one more node to be out.
@@ -109,7 +111,7 @@ type round[T any] struct {
 	unread     bool          // some answer was
 	moving     bool          // a timely request is getting on
 	idle       time.Duration // since the last progress
-	unheard    time.Duration // since the last progress, or sign of life from a node at work
+	silence    time.Duration // since the last progress, or sign of life from a node at work
 	quiet      time.Duration // since the last progress, answer or widening
 	retryDelay time.Duration
 	sinceRetry time.Duration
@@ -189,7 +191,7 @@ func (r *round[T]) run(ctx context.Context) error {
 			}
 			return fmt.Errorf("%w: no progress for %v: %w", content.ErrUnavailable, r.client.patience, r.explain())
 		}
-		if r.hasty && r.unheard >= hastyPatience {
+		if r.hasty && r.silence >= hastyPatience {
 			return fmt.Errorf("%w: out of reach for %v: %w", content.ErrUnavailable, hastyPatience, r.explain())
 		}
 		select {
@@ -302,10 +304,10 @@ func (r *round[T]) land(l landing[T]) error {
 	delete(r.flights, f)
 	r.failures[f.Node], r.longest[f.Node] = l.err, max(r.longest[f.Node], time.Since(f.start))
 	if errors.Is(l.err, chunk.ErrTransitFull) { // it waits in line, and a writer that gets no further gives up its place
-		r.idle, r.unheard = 0, 0
+		r.idle, r.silence = 0, 0
 	}
 	if f.gained {
-		r.idle, r.unheard = 0, 0
+		r.idle, r.silence = 0, 0
 	}
 	if l.err != nil {
 		r.state.Fail(f.Request)
@@ -318,7 +320,7 @@ func (r *round[T]) land(l landing[T]) error {
 	relied := false
 	for i, blob := range f.Blobs {
 		if r.state.Answer(f.Node, blob, l.answer.replies[i]) {
-			relied, r.idle, r.unheard, r.outcomes[blob].held = true, 0, 0, r.state.Held(blob)
+			relied, r.idle, r.silence, r.outcomes[blob].held = true, 0, 0, r.state.Held(blob)
 			if l.answer.values != nil {
 				r.outcomes[blob].value = l.answer.values[i]
 			}
@@ -360,7 +362,7 @@ func (r *round[T]) advance(tick time.Duration) {
 		r.quiet = 0
 		r.state.Widen()
 	}
-	r.idle, r.unheard, r.moving = r.idle+tick, r.unheard+tick, false
+	r.idle, r.silence, r.moving = r.idle+tick, r.silence+tick, false
 	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
 		if age := now.Sub(f.start); age >= pulseAfter {
@@ -372,7 +374,7 @@ func (r *round[T]) advance(tick time.Duration) {
 			if age > 2*r.longest[f.Node] { // a request that fails over and over makes no progress, however busy it is
 				r.idle = min(r.idle, lull)
 				if path := f.node.connection; r.hasty && !path.Stuck() {
-					r.unheard = min(r.unheard, max(path.Silence(), path.Backlog()))
+					r.silence = min(r.silence, max(path.Silence(), path.Backlog()))
 				}
 			}
 		} else if f.mayClog() {

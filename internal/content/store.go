@@ -83,8 +83,8 @@ func (e *MissingError) Error() string {
 // A Presumption lets a Store report a blob as missing without proof: while some cache nodes are silent, and
 // the others lack the blob but cannot rule out that those have it. Calls without one wait instead.
 type Presumption struct {
-	// Unheard, if set, is told how many nodes were silent about each blob that is called missing, even with proof.
-	Unheard func(nodes int)
+	// OnSilence, if set, gets the number of nodes that were silent about each missing blob, even with proof.
+	OnSilence func(nodes int)
 
 	// OnlyWideWhile, if not nil, has calls wait for a single node, and for several unless it reports true.
 	OnlyWideWhile func() bool

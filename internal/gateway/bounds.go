@@ -13,7 +13,8 @@ import (
 const (
 	// maxUserStreams is above the 10,000 that one Bazel opens at most by default.
 	maxUserStreams = 1 << 15
-	retryDelay     = 5 * time.Second
+	// retryDelay is what a refusal asks Bazel to wait. Its few retries then outlast a brief overload.
+	retryDelay = 5 * time.Second
 )
 
 // overloaded returns a refusal that says when to try again.

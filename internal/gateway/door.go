@@ -21,7 +21,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const certifyInterval, signerPatience = 30 * time.Second, 2 * time.Second
+const (
+	// certifyInterval is how often the certificate for users is renewed, so that a failed try is soon made good.
+	certifyInterval = 30 * time.Second
+	// signerPatience is short, since the schedulers are asked in turn and only the leader must answer.
+	signerPatience = 2 * time.Second
+)
 
 // A door lets in those whom the gateways' authority has certified.
 type door struct{ config atomic.Pointer[tls.Config] }

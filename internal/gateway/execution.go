@@ -65,7 +65,7 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	want := &wire.ActionWant{
 		User: e.caller.user, Invocation: e.caller.key[:], Name: []byte(e.label()),
 		Image: pool.GetImage(), Inputs: wire.FromMounts(j.inputs), Priority: e.priority(),
-		InvocationName: []byte(step.Shorten(cmp.Or(e.caller.told.GetToolInvocationId(), "-"), step.MaxLabelBytes)),
+		InvocationName: []byte(step.Shorten(cmp.Or(e.caller.metadata.GetToolInvocationId(), "-"), step.MaxLabelBytes)),
 	}
 	action := j.command.Action
 	action.Key, action.Unrecorded = keyOf(e.action, j.form(), ""), j.doNotCache
@@ -123,11 +123,11 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 
 // label names the action for people, and for the dispatcher's guesses at its time and memory.
 func (e *execution) label() string {
-	told := strings.TrimSpace(e.caller.told.GetActionMnemonic() + " " + e.caller.told.GetTargetId())
+	label := strings.TrimSpace(e.caller.metadata.GetActionMnemonic() + " " + e.caller.metadata.GetTargetId())
 	if paths := e.job.command.Action.Paths; len(paths) > 0 {
-		told = paths[0]
+		label = paths[0]
 	}
-	return step.Shorten(cmp.Or(told, e.action.Digest.Hex()), step.MaxLabelBytes)
+	return step.Shorten(cmp.Or(label, e.action.Digest.Hex()), step.MaxLabelBytes)
 }
 
 // conclude returns no product for a failure that has left none.

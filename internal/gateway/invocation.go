@@ -55,20 +55,20 @@ func newInvocations() *invocations {
 // A caller is whom an action is for.
 type caller struct {
 	*invocation
-	user string
-	key  content.Digest // of the invocation
-	told repb.RequestMetadata
+	user     string
+	key      content.Digest // of the invocation
+	metadata repb.RequestMetadata
 }
 
 // identify finds a call's invocation. A call that names none goes by the present images.
 func (g *gateway) identify(ctx context.Context) (*caller, error) {
 	c := &caller{user: trust.IdentityOf(callerOf(ctx)).Name}
 	for _, header := range metadata.ValueFromIncomingContext(ctx, metadataHeader) {
-		if err := proto.Unmarshal([]byte(header), &c.told); err != nil {
+		if err := proto.Unmarshal([]byte(header), &c.metadata); err != nil {
 			return nil, invalid("the RequestMetadata header: %v", err)
 		}
 	}
-	id, now := c.told.GetToolInvocationId(), time.Since(g.invocations.born)
+	id, now := c.metadata.GetToolInvocationId(), time.Since(g.invocations.born)
 	c.key = content.Sum([]byte(c.user + "\n" + id))
 	c.invocation, _ = g.invocations.table.Get(c.key)
 	if c.invocation == nil || now-time.Duration(c.called.Load()) > invocationLull {

@@ -11,6 +11,7 @@ const (
 	// joinItems is the size from which a round takes in no further caller.
 	joinItems = 2048
 
+	// See spacing. maxSpacing is the most that joining adds to a call.
 	spacingPerCaller, maxSpacing = 3 * time.Millisecond, 10 * time.Millisecond
 )
 

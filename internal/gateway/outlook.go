@@ -26,16 +26,16 @@ type outlook struct {
 	epochEnded chan struct{}   // closed when a later one has another epoch
 }
 
-// next returns the outlook of a leader who was told of o's lists.
-func (o *outlook) next(told *wire.ClusterOutlook, asked time.Time) *outlook {
-	roots := wire.ToOutputs(told.GetRoots())
-	if told.GetAmends() {
+// next returns the outlook of a leader who was sent the version of o's lists.
+func (o *outlook) next(answer *wire.ClusterOutlook, asked time.Time) *outlook {
+	roots := wire.ToOutputs(answer.GetRoots())
+	if answer.GetAmends() {
 		revoked := map[string]uint64{}
 		maps.Copy(revoked, o.GetRevocations())
-		maps.Copy(revoked, told.GetRevocations())
-		roots, told.Revocations = amended(o.roots, roots, told.GetUnpinned()), revoked
+		maps.Copy(revoked, answer.GetRevocations())
+		roots, answer.Revocations = amended(o.roots, roots, answer.GetUnpinned()), revoked
 	}
-	return &outlook{ClusterOutlook: told, roots: roots, asked: asked}
+	return &outlook{ClusterOutlook: answer, roots: roots, asked: asked}
 }
 
 // amended takes lists that are sorted by name, and changes none.
@@ -115,11 +115,11 @@ func (l *lookout) follow(ctx context.Context, link *failover.Link, address strin
 func (l *lookout) poll(ctx context.Context, leader wire.ActionsClient, address string) error {
 	for {
 		asked, last := time.Now(), l.now()
-		told, err := leader.Outlook(ctx, &wire.OutlookRequest{Address: address, Lists: last.GetLists()})
+		answer, err := leader.Outlook(ctx, &wire.OutlookRequest{Address: address, Lists: last.GetLists()})
 		if err != nil {
 			return err
 		}
-		l.show(last.next(told, asked))
+		l.show(last.next(answer, asked))
 		select {
 		case <-l.wanted:
 		case <-time.After(wire.OutlookInterval):

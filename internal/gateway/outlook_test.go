@@ -28,5 +28,5 @@ func TestAnOutlookAmendsOrReplacesTheLists(t *testing.T) {
 		Amends: true, Roots: wire.FromOutputs([]content.Entry{root("a", "1"), root("d", "2")}),
 		Unpinned: [][]byte{[]byte("c")}, Revocations: map[string]uint64{"bob": 2},
 	}, map[string]uint64{"ada": 1, "bob": 2}, root("a", "1"), root("b", "1"), root("d", "2"))
-	expect(&wire.ClusterOutlook{}, nil) // as from release 0.8
+	expect(&wire.ClusterOutlook{}, nil)
 }

@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -38,9 +35,6 @@ func (g *gateway) stale(ctx context.Context, receipts []content.Receipt) (stale 
 	err = g.link.Do(ctx, patience, func(ctx context.Context, conn *grpc.ClientConn) error {
 		response, err := wire.NewPinningClient(conn).Vouch(ctx, request)
 		stale = response.GetStale()
-		if status.Code(err) == codes.PermissionDenied && strings.Contains(err.Error(), "may not call") {
-			return nil // a leader of 0.8 tells no gateway, and no stamp is remembered beyond its term
-		}
 		return err
 	})
 	return stale, err

@@ -105,7 +105,7 @@ func (s impatientStore) Retain(ctx context.Context, refs []content.Ref) (receipt
 
 // settle lets a call presume. If it had to, it is repeated for proof, but not for longer than every node lives.
 func (s impatientStore) settle(ctx context.Context, call func(context.Context) error) error {
-	unproved := content.Presumption{Unheard: s.unheard}
+	unproved := content.Presumption{OnSilence: s.unheard}
 	presumed := call(content.WithPresumption(ctx, cmp.Or(content.PresumptionOf(ctx), &unproved)))
 	if !unproved.Made.Load() || presumed != nil && !isMissing(presumed) {
 		return presumed

@@ -21,6 +21,7 @@ import (
 // A rule that expires objects shows in two ways. The list of rules takes a right that a node need not have, and not
 // every server says so in its answer to a write.
 
+// rulesInterval is how often the rules are read. It is far less than a day, the earliest that one can expire an object.
 const rulesInterval = 10 * time.Second
 
 func expiryError(rule string) error {

@@ -53,7 +53,9 @@ const (
 	// batchRequests is how many requests one batch has on their way at a time.
 	batchRequests = 32
 
+	// checkPatience is how long a small request may go unanswered. A sound bucket needs a fraction of a second.
 	checkPatience = 10 * time.Second
+	// checkInterval is how often the bucket is tested. It trades the cost of requests against noticing an outage soon.
 	checkInterval = 2 * time.Second
 )
 

@@ -30,7 +30,7 @@ type accounts struct {
 	adders *memo.Table[adder] // of recent blobs; changes hold mu
 
 	mu      sync.Mutex
-	tally   shares.Tally   // of the log, and of the writes that are under way
+	usage   shares.Usage   // of the log, and of the writes that are under way
 	swept   content.Period // the last horizon
 	pending int64          // counted, and not yet on the disk
 }
@@ -50,7 +50,7 @@ func openAccounts(files vfs.FS, nodeDir string, room func() shares.Room) *accoun
 		adders: memo.New(addersBytes, func(a adder) int64 { return slotBytes + int64(len(a.user)) }),
 	}
 	for user, bytes := range byUser {
-		a.tally.Add(user, bytes)
+		a.usage.Add(user, bytes)
 	}
 	return a
 }
@@ -67,10 +67,10 @@ func (a *accounts) keepSaved(ctx context.Context) {
 	}
 }
 
-func (a *accounts) change(edit func(*shares.Tally)) {
+func (a *accounts) change(edit func(*shares.Usage)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	edit(&a.tally)
+	edit(&a.usage)
 }
 
 // sweep follows a collection. One call may run at a time.
@@ -79,9 +79,9 @@ func (a *accounts) sweep(horizon content.Period, held func(content.Digest) bool)
 		return nil
 	}
 	lost, err := a.log.Sweep(horizon, held)
-	a.change(func(tally *shares.Tally) {
+	a.change(func(usage *shares.Usage) {
 		for user, bytes := range lost {
-			tally.Add(user, -bytes)
+			usage.Add(user, -bytes)
 		}
 		if err == nil {
 			a.swept = horizon
@@ -94,16 +94,16 @@ func (a *accounts) refused() (users []string, takesOthers bool) {
 	room := a.room()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.tally.Refused(room)
+	return a.usage.Refused(room)
 }
 
 // largest returns the counts of the few users who have added most.
 func (a *accounts) largest(few int) map[string]int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	added, users := map[string]int64{}, a.tally.Largest()
+	added, users := map[string]int64{}, a.usage.Largest()
 	for _, user := range users[:min(few, len(users))] {
-		added[user] = a.tally.Of(user)
+		added[user] = a.usage.Of(user)
 	}
 	return added
 }
@@ -144,7 +144,7 @@ type charge struct {
 	bytes    int64
 
 	// judge decides whether the write may begin, and judgeRest whether a large blob may go on. nil takes all.
-	judge, judgeRest func(tally *shares.Tally, user string, bytes int64, room shares.Room) shares.Verdict
+	judge, judgeRest func(usage *shares.Usage, user string, bytes int64, room shares.Room) shares.Verdict
 }
 
 // begin notes a blob that the node lacks. Its user is remembered at once, since a peer may list it as soon as it is there.
@@ -157,12 +157,12 @@ func (c *charge) begin(digest content.Digest, bytes int64) {
 func (c *charge) add(bytes int64, store func() error) error {
 	a, room := c.accounts, c.accounts.room()
 	var verdict shares.Verdict
-	a.change(func(tally *shares.Tally) {
+	a.change(func(usage *shares.Usage) {
 		if room.Free -= a.pending; c.judge != nil {
-			verdict = c.judge(tally, c.user, bytes, room)
+			verdict = c.judge(usage, c.user, bytes, room)
 		}
 		if verdict == shares.Taken {
-			tally.Add(c.user, bytes)
+			usage.Add(c.user, bytes)
 			a.pending, c.bytes = a.pending+bytes, c.bytes+bytes
 		}
 	})
@@ -172,7 +172,7 @@ func (c *charge) add(bytes int64, store func() error) error {
 	case shares.OverShare:
 		return chunk.ErrOverShare
 	default:
-		defer a.change(func(*shares.Tally) { a.pending -= bytes })
+		defer a.change(func(*shares.Usage) { a.pending -= bytes })
 		return store()
 	}
 }
@@ -182,14 +182,14 @@ func (c *charge) add(bytes int64, store func() error) error {
 func (c *charge) end(err error) error {
 	a := c.accounts
 	var own []additions.Blob
-	a.change(func(tally *shares.Tally) {
+	a.change(func(usage *shares.Usage) {
 		for _, blob := range c.blobs {
 			if err == nil && c.user != "" && !a.isLogged(blob.Digest) {
 				own = append(own, blob)
 				a.adders.Replace(blob.Digest, adder{c.user, true, a.swept})
 			}
 		}
-		tally.Add(c.user, additions.Sum(own)-c.bytes)
+		usage.Add(c.user, additions.Sum(own)-c.bytes)
 	})
 	if len(own) > 0 {
 		_ = a.log.Add(c.user, c.stamp, own) // keepSaved tells of such a disk

@@ -42,6 +42,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// peerPatience is how long a proof or a relayed read goes on without progress. It outlasts the restart of a peer.
 const peerPatience = 30 * time.Second
 
 var policy = rpc.Policy{

@@ -15,7 +15,8 @@ const (
 	scrubTimePerByte = 100 * time.Nanosecond
 	// A blob counts for this much more than its size, as the cost of a system call.
 	scrubOverheadBytes = 4 << 10
-	scrubRest          = 5 * time.Second
+	// scrubRest is the least pause between two passes, so that a nearly empty store is not read without end.
+	scrubRest = 5 * time.Second
 	// Waking costs as much as reading 200 kB, so it reads 2 MB at a time.
 	shortestSleep = 200 * time.Millisecond
 )

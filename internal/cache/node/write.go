@@ -24,9 +24,9 @@ type writeRequest interface {
 func (n *node) chargeFor(ctx context.Context, request writeRequest) (*charge, content.Period) {
 	period, stamp := n.stampFor(request.GetBackdate())
 	c := &charge{accounts: n.accounts, stamp: stamp}
-	c.judge, c.judgeRest = (*shares.Tally).ForAcceptedBuild, (*shares.Tally).ForAcceptedBuild
+	c.judge, c.judgeRest = (*shares.Usage).ForAcceptedBuild, (*shares.Usage).ForAcceptedBuild
 	if request.GetRefusable() {
-		c.judge, c.judgeRest = (*shares.Tally).ForNewBuild, (*shares.Tally).ForRestOfBlob
+		c.judge, c.judgeRest = (*shares.Usage).ForNewBuild, (*shares.Usage).ForRestOfBlob
 	}
 	c.user = string(request.GetUser())
 	if caller := rpc.Caller(ctx); caller.Role == trust.RoleUser || caller.Role == trust.RoleAdmin && c.user == "" {

@@ -392,8 +392,8 @@ func (r *Round) Decided() bool {
 		}
 	}
 	for blob := 0; r.goal == Find && r.Presumption != nil && blob < r.blobs(); blob++ {
-		if r.Presumption.Unheard != nil && !r.Held(blob) {
-			r.Presumption.Unheard(r.silent(blob))
+		if r.Presumption.OnSilence != nil && !r.Held(blob) {
+			r.Presumption.OnSilence(r.silent(blob))
 		}
 		if silent := r.silent(blob); !r.Held(blob) && silent > 0 && !r.proved(blob) {
 			r.Presumption.Note(silent > 1)

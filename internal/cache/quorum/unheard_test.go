@@ -10,7 +10,7 @@ import (
 func TestAProvedMissTellsOfTheNodeThatItPassedOver(t *testing.T) {
 	const slow = 0
 	round, unheard := quorum.NewRound(quorum.Find, table(3), []content.Ref{content.RefOf([]byte{1})}, 0), 0
-	round.Presumption = &content.Presumption{Unheard: func(nodes int) { unheard = nodes }}
+	round.Presumption = &content.Presumption{OnSilence: func(nodes int) { unheard = nodes }}
 	round.Slow(slow)
 	for requests := round.Next(); len(requests) > 0; requests = round.Next() {
 		for _, request := range requests {

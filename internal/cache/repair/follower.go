@@ -40,6 +40,7 @@ const (
 	// Every node follows every other, so with many the pause is longer: the fuller pages then share requests and syncs.
 	pausePerPeer, maxPause = 30 * time.Millisecond, MaxLag / 5
 
+	// retryDelay is short, since a node that has started is not intact until it has heard from every peer.
 	retryDelay = 50 * time.Millisecond
 )
 

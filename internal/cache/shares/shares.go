@@ -37,41 +37,41 @@ const (
 	OverShare
 )
 
-// A Tally is ready at its zero value.
-type Tally struct {
+// A Usage has the bytes that each user has added to a node. Its zero value is ready.
+type Usage struct {
 	byUser map[string]int64
 	total  int64
 }
 
 // Add counts bytes, or with a negative number takes them back. Those of no user are not counted.
-func (t *Tally) Add(user string, bytes int64) {
+func (u *Usage) Add(user string, bytes int64) {
 	if user == "" {
 		return
 	}
-	if t.byUser == nil {
-		t.byUser = map[string]int64{}
+	if u.byUser == nil {
+		u.byUser = map[string]int64{}
 	}
-	bytes = max(bytes, -t.byUser[user])
-	t.total += bytes
-	if t.byUser[user] += bytes; t.byUser[user] == 0 {
-		delete(t.byUser, user)
+	bytes = max(bytes, -u.byUser[user])
+	u.total += bytes
+	if u.byUser[user] += bytes; u.byUser[user] == 0 {
+		delete(u.byUser, user)
 	}
 }
 
 // Of returns what a user has added.
-func (t *Tally) Of(user string) int64 { return t.byUser[user] }
+func (u *Usage) Of(user string) int64 { return u.byUser[user] }
 
 // Largest returns the users, from the one who has added most.
-func (t *Tally) Largest() []string {
-	return slices.SortedFunc(maps.Keys(t.byUser), func(a, b string) int {
-		return cmp.Or(cmp.Compare(t.byUser[b], t.byUser[a]), cmp.Compare(a, b))
+func (u *Usage) Largest() []string {
+	return slices.SortedFunc(maps.Keys(u.byUser), func(a, b string) int {
+		return cmp.Or(cmp.Compare(u.byUser[b], u.byUser[a]), cmp.Compare(a, b))
 	})
 }
 
 // ForNewBuild judges bytes that are for no accepted build. Of the kept room, only users within their share get any.
-func (t *Tally) ForNewBuild(user string, bytes int64, room Room) Verdict {
+func (u *Usage) ForNewBuild(user string, bytes int64, room Room) Verdict {
 	free := room.Free - bytes
-	over, alone := t.isOver(user, bytes, room, room.Kept, room.Kept)
+	over, alone := u.isOver(user, bytes, room, room.Kept, room.Kept)
 	switch {
 	case over && !alone:
 		return OverShare
@@ -83,23 +83,23 @@ func (t *Tally) ForNewBuild(user string, bytes int64, room Room) Verdict {
 
 // ForRestOfBlob judges the later pieces of a large blob that ForNewBuild has let begin. A lone user may finish it in
 // the kept room, as far as that user's accepted builds could go.
-func (t *Tally) ForRestOfBlob(user string, bytes int64, room Room) Verdict {
-	verdict := t.ForNewBuild(user, bytes, room)
-	if alone := user != "" && t.byUser[user] == t.total; verdict == NoRoom && alone {
-		return t.ForAcceptedBuild(user, bytes, room)
+func (u *Usage) ForRestOfBlob(user string, bytes int64, room Room) Verdict {
+	verdict := u.ForNewBuild(user, bytes, room)
+	if alone := user != "" && u.byUser[user] == u.total; verdict == NoRoom && alone {
+		return u.ForAcceptedBuild(user, bytes, room)
 	}
 	return verdict
 }
 
 // ForAcceptedBuild judges the bytes of a build that has been accepted, which may use the kept room.
 // A lone user leaves half of that to whoever comes next.
-func (t *Tally) ForAcceptedBuild(user string, bytes int64, room Room) Verdict {
+func (u *Usage) ForAcceptedBuild(user string, bytes int64, room Room) Verdict {
 	free := room.Free - bytes
-	over, alone := t.isOver(user, bytes, room, 0, room.last())
+	over, alone := u.isOver(user, bytes, room, 0, room.last())
 	switch {
 	case user == "":
 		return Taken
-	case free < 0, alone && free < min(room.Kept/2, t.total+bytes):
+	case free < 0, alone && free < min(room.Kept/2, u.total+bytes):
 		return NoRoom
 	case over:
 		return OverShare
@@ -109,24 +109,24 @@ func (t *Tally) ForAcceptedBuild(user string, bytes int64, room Room) Verdict {
 
 // isOver reports whether a user who adds those bytes is beyond an equal share, and leaves too little. Of the room that
 // is then free, the user's kind of build may use all but keptFromUser, and others' new builds all but keptFromOthers.
-func (t *Tally) isOver(user string, bytes int64, room Room, keptFromUser, keptFromOthers int64) (over, alone bool) {
-	own, users := t.byUser[user], int64(len(t.byUser))
+func (u *Usage) isOver(user string, bytes int64, room Room, keptFromUser, keptFromOthers int64) (over, alone bool) {
+	own, users := u.byUser[user], int64(len(u.byUser))
 	if own == 0 {
 		users++
 	}
 	own += bytes
 	left := room.Free - bytes - keptFromUser
-	if own <= (t.total+room.Free-keptFromUser)/users {
+	if own <= (u.total+room.Free-keptFromUser)/users {
 		return false, users == 1
 	}
-	return own > mostPerFree*left || room.Free-bytes-keptFromOthers <= t.mostOwed(user, users, room), users == 1
+	return own > mostPerFree*left || room.Free-bytes-keptFromOthers <= u.mostOwed(user, users, room), users == 1
 }
 
 // mostOwed returns the most that one other of so many users, or a newcomer, lacks of an equal share.
-func (t *Tally) mostOwed(user string, users int64, room Room) int64 {
-	all := t.total + room.Free - room.Kept
+func (u *Usage) mostOwed(user string, users int64, room Room) int64 {
+	all := u.total + room.Free - room.Kept
 	owed := all / (users + 1)
-	for other, bytes := range t.byUser {
+	for other, bytes := range u.byUser {
 		if other != user {
 			owed = max(owed, all/users-bytes)
 		}
@@ -136,13 +136,13 @@ func (t *Tally) mostOwed(user string, users int64, room Room) int64 {
 
 // Refused returns the users for whose new builds there is no room, from the one who has added most,
 // and whether there is room for all others.
-func (t *Tally) Refused(room Room) (users []string, takesOthers bool) {
-	if room.Free-room.Kept >= t.total {
+func (u *Usage) Refused(room Room) (users []string, takesOthers bool) {
+	if room.Free-room.Kept >= u.total {
 		return nil, true
 	}
 	const newcomer = "\x00"
-	if t.ForNewBuild(newcomer, 0, room) != Taken {
+	if u.ForNewBuild(newcomer, 0, room) != Taken {
 		return nil, false
 	}
-	return slices.DeleteFunc(t.Largest(), func(user string) bool { return t.ForNewBuild(user, 0, room) == Taken }), true
+	return slices.DeleteFunc(u.Largest(), func(user string) bool { return u.ForNewBuild(user, 0, room) == Taken }), true
 }

@@ -14,7 +14,7 @@ const size, kept = 12_000, 400
 
 // A node has size bytes, and takes them one at a time.
 type node struct {
-	shares.Tally
+	shares.Usage
 	used int64
 }
 
