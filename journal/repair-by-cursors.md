@@ -43,6 +43,13 @@ Twelve nodes, 40,000 blobs of 1 kB, bytes that cache nodes sent, single runs. Tw
 | restart, by SIGTERM | 0 | 42 MB | nothing beyond that allowance |
 | restart, by SIGKILL | 0 | | likewise |
 
+I measured adding a thirteenth node again before 0.10, beside 0.9, in single runs. This counts all bytes on a loopback of its own, with TCP's headers and the command's own calls, less the idle rate once.
+
+| | must move | 0.9 | 0.10 |
+| --- | --- | --- | --- |
+| 40,000 blobs of 1 kB | 9.2 MB | 14.0 MB | 14.2 MB |
+| 8,000 blobs of 25 kB | 46.2 MB | 53.5 MB | 51.1 MB |
+
 The overhead is about 350 bytes for a blob that moves: three listings, the newcomer's own log, and the three owners' word. That is 0.3% of an average blob of 125 kB.
 
 **At 100 million blobs a node and 24 nodes (worked out).** Adding or replacing one moves about 12 TB before compression, and 35 GB about them.

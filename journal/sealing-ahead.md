@@ -38,3 +38,6 @@ With the rehearsal taken as the seal, the farm's sealing fell from 73 to 10 ms, 
 
 So the rehearsal keeps its upload's receipts, and the report carries those. They are like the first receipts of a long upload: the ledger refuses them if a node has restarted or the period has passed, and the builder then uploads as usual. A log is uploaded by itself, and its receipts are added.
 The rehearsal now also stores the directories that merging the inputs has made, which only the real upload did.
+
+A generator of 40,000 steps and 600 pages ran on a busy machine with twelve cache nodes, and one source changed before each run. From its end to its report took 9.4 to 12 ms in four runs before, and 1.6 to 2.5 ms after. Storing itself now takes 0.02 ms.
+A generator whose inputs are small enough to be copied gains nothing, since its files count as written and the rehearsal does not serve.

@@ -54,6 +54,40 @@ The changes to the disk were not measured apart. With no stalling node, the p97 
 On a farm with a core for each builder, storing then took 16 ms for an archive and 41 for a link, where the shared cores had 50 and 139. That run had smaller outputs and other machines, so it does not say what these changes gave.
 Its clients' uploads took 120 ms in place of 64, for a reason that I did not find.
 
+## Did storing get slower?
+
+Between the Days at 2fffa51c and 4fb7dbb1, storing rose from 18 to 44 ms for configure and from 50 to 56 for an archive, and the clients' median upload from 62 to 75. I suspected new work for each blob, from shares, budgets and resumed uploads. So I counted one node's calls to its file system for each of ten blobs, and the round trips by reading the code.
+
+| for one copy | 25 kB at b1087555 | now | 2.3 MB at b1087555 | now |
+| --- | --- | --- | --- | --- |
+| round trips | 1 | 1 | 2 | 2 |
+| syncs | 1 | 1 | 3, in turn | 3, of which two at once |
+| calls to write out a range | 0 | 0 | 4 | 2 |
+| writes | 1 | 2 | 4 | 5 |
+| files made and renamed | 0 | 0 | 1 | 1 |
+
+The one new write is to the log of who added what, and is not synced with the blob. That log costs two syncs every 5 s. On the farm, a cache node's disk made about 1,000 writes a second in place of 1,750, of the 3,000 that it may. So the suspicion was wrong.
+
+- **The uploads were slower on the machines that lost time to their hosts.** In the later Day, the two client machines that lost at most 1% had medians of 61 and 62 ms. Those that lost 12, 17 and 20% had 83, 85 and 105. In the earlier Day all eight had 55 to 69 ms, and none lost over 12%.
+- **Configure's time had moved.** Sealing and storing together fell from 91 to 54 ms. Its store is [now gone](sealing-ahead.md#its-receipts-serve-too).
+- **The archive's 6 ms are no finding.** Each figure is the mean of 20 builds, most of which inherit the same few steps. The link's store fell by 42 ms between the same runs.
+
+The slowest uploads, of 0.8 to 1.4 s, came in three bursts and on all client machines at once. In the first two, most cache nodes had 70 to 80% of their processors busy or stolen, and cells were stalling or being replaced. Probably steps had lost their bookings, and fetched all their inputs at once. I could not confirm that.
+
+## What a link's fetch costs
+
+A link of the Day has 13 archives of 2.3 MB. A builder with one core asks for twelve at once, each in two chunks, so even a cold one waits for two round trips, and a third where the owner in its zone has yet to get its copy. It fetches each byte once. The rest is its processor.
+
+| ms for each MB, from the farm's profiles and [the floor](fresh-pages.md#the-floor), roughly | |
+| --- | --- |
+| receiving | 0.4 to 0.8 |
+| unpacking | 1.3 |
+| SHA-256 | 1 |
+| writing the pack, which alone is no part of the floor | 1.5 |
+
+So one archive costs about 10 ms, and all thirteen 130 ms on a core that is shared with one or two other builders. The mean of 156 ms must therefore come from links that ran cold, or beside each other, and not from the last archive's way. I changed nothing here.
+I had also guessed that each stream's own reading of the file, and new buffers, were a good part of a store. In the profiles they were 6% of the time of sending, and packing was the rest.
+
 ## Not built
 
 - **A large blob in a pack**, if it packs to one chunk. That saves one more sync, and needs a new format.
