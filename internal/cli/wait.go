@@ -9,7 +9,7 @@ import (
 )
 
 func newWaitCommand() *cobra.Command {
-	w := watcher{hearsFailures: true}
+	w := watcher{hearsFailures: true, joinsLate: true}
 	command := &cobra.Command{
 		Use:   "wait ID",
 		Short: "Wait for a build to end, and print its result",

@@ -40,6 +40,7 @@ type watcher struct {
 	cancelled    *client.Result // of the build, once that flag has ended it
 	// hearsFailures is set if the build may keep going, so that its failures come before its end.
 	hearsFailures bool
+	joinsLate     bool // so the clock does not say how long the build took
 	clock         stopwatch
 	project       *project.Project // nil unless the recipe is one of "quarry init"
 	target        string           // of that project, as the user has spelt it
@@ -247,7 +248,11 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 		return reportsErr
 	}
 	if p := result.Progress; !w.json || w.terminal != nil {
-		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.clock.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)
+		took := fmt.Sprintf(" after %.2f s", time.Since(w.clock.start).Seconds())
+		if w.joinsLate {
+			took = ""
+		}
+		w.notef("Build %s succeeded%s: %s, %d ran, %d cached.", id, took, count(p.Total, "step"), p.Ran, p.Cached)
 	}
 	return nil
 }

@@ -134,3 +134,9 @@ func TestLocalBuildKeepsItsData(t *testing.T) {
 	equal(t, "digest", harness.Digest(w.Read("result/out")), first.Outputs["out"].Digest)
 	sameOutputs(t, w.Build("--local", file).Outputs, first.Outputs)
 }
+
+func TestWaitDoesNotGiveItsOwnTimeAsTheBuilds(t *testing.T) {
+	w := onShared(t)
+	id := w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil)))).ID
+	contains(t, "the note", w.Quarry("wait", id).Expect(t, 0).Stderr, "succeeded: 1 step")
+}
