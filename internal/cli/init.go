@@ -25,6 +25,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
@@ -200,8 +201,8 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 	if err != nil {
 		return nil, err
 	}
-	// As part of the recipe, it would have to run before any other target is done.
-	targets = slices.DeleteFunc(targets, func(target string) bool { return target == "install" })
+	// As part of the recipe, these would run before any other target is done. They can be built all the same.
+	targets = slices.DeleteFunc(targets, func(target string) bool { return target == "clean" || goal.IsInstall(target) })
 	resolved, _ := filepath.EvalSymlinks(dir) // script reports a directory that is not there
 	script, err := c.script(targets, movedOptions(options, dir, cmp.Or(resolved, dir)))
 	if err != nil {

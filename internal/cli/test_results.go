@@ -98,12 +98,15 @@ func (t *testCommand) report(
 				if at := slices.IndexFunc(results, func(r junit.Run) bool { return r.Name == name }); at >= 0 {
 					results[at].Why = why
 				}
+			} else if failure.Step == project.InOrderStep {
+				results = append(results, junit.Run{Name: failure.Step, Verdict: junit.Failed, Why: why})
 			} else if anyFailure {
 				results = append(results, junit.Run{Name: "step " + failure.Step, Verdict: junit.NotBuilt, Why: why})
 			}
 			isBad = isBad || anyFailure
 		}
 	}
+	results = junit.Blame(results)
 	file := junit.Join(results, names)
 	written, last := t.writeJUnit(ctx, &t.disk, file), t.builds[len(t.builds)-1]
 	t.reportsDir = "" // each round has written its own

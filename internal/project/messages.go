@@ -27,6 +27,9 @@ func (p *Project) Localise(text string) string {
 // TestPrefix begins the name of each test's step.
 const TestPrefix = "test "
 
+// InOrderStep runs the whole suite, one test at a time.
+const InOrderStep = "all tests in order"
+
 var (
 	warns = lazy.Regexp(`(?i)\bwarning\b|: note: `)
 	// configureWarning matches a paragraph of CMake's, or a line of Meson's.
@@ -36,7 +39,7 @@ var (
 // MayWarn reports whether a step is neither a test nor one of Quarry's own.
 func MayWarn(stepName string) bool {
 	return !strings.HasPrefix(stepName, TestPrefix) && !strings.HasPrefix(stepName, "|") &&
-		stepName != "all tests in order"
+		stepName != InOrderStep
 }
 
 // RunsTarget reports whether a step has the commands of a target that makes no file.

@@ -115,7 +115,9 @@ func (p *Project) Derive(g goal.Goal, steps Fields, outputs map[string]string) [
 func (p *Project) Image() any { return p.steps[p.generator].(Fields)["image"] }
 
 // OutputName returns the name under which a target is offered.
-func OutputName(target string) string { return strings.ReplaceAll(target, "/", "-") }
+func OutputName(target string) string {
+	return strings.ReplaceAll(strings.TrimPrefix(target, "./"), "/", "-")
+}
 
 // ForTarget returns a recipe that offers any target, by its OutputName.
 func (p *Project) ForTarget(target string) ([]byte, error) {

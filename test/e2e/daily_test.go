@@ -310,6 +310,28 @@ func TestInstallTakesHeadersFromTheWholeBuildDirectory(t *testing.T) {
 	equal(t, "the files", w.Shell("cd out/install; find . -type f"), "./usr/local/include/made.h\n")
 }
 
+func TestOneDirectoryOfAProjectIsInstalled(t *testing.T) {
+	w := suiteCase{cmake: "install(TARGETS app)\nadd_subdirectory(d)", files: names{
+		"d/CMakeLists.txt": "add_executable(tool ../a.c)\ninstall(TARGETS tool)",
+	}}.write(t)
+	w.Build("p/build.json^d/install", "-o", "out")
+	equal(t, "the files", w.Shell("cd out/d-install; find . -type f"), "./usr/local/bin/tool\n")
+}
+
+func TestInitTakesTargetsThatAreNoFile(t *testing.T) {
+	w := suiteCase{cmake: `add_custom_target(docs sh -c "echo text >manual" VERBATIM)`}.write(t)
+	w.Quarry("init", "-C", "p", "--file", "named.json", "clean", "docs").Expect(t, 0)
+	w.Build("p/named.json^clean")
+	w.Build("p/named.json^docs", "-o", "out")
+	equal(t, "what the target has left", w.Shell("cat out/docs/manual; out/docs/app 3 || echo $?"), "text\n3\n")
+}
+
+func TestAPathReachesATargetThatHasTheNameOfAnOutput(t *testing.T) {
+	w := suiteCase{cmake: `add_custom_target(tests sh -c "echo text >made" VERBATIM)`}.write(t)
+	w.Build("p/build.json^./tests", "-o", "out")
+	equal(t, "the file", w.Read("out/tests/made"), "text\n")
+}
+
 // withOwnLibm has a library with the name of the system's, and a program that starts its arguments.
 func withOwnLibm(t *testing.T, more string, options ...string) *harness.Workspace {
 	t.Helper()

@@ -98,17 +98,24 @@ func TestAPatternMatchesEachTestOfOneName(t *testing.T) {
 	expectTests(t, w, 1, "twin twin (2):failure twin (3)", "-R", "^twin$")
 }
 
-func TestATestFailsForItsFixturesButNotForThoseThatItFollows(t *testing.T) {
+func TestATestFailsForItsSetupButNotForItsCleanupOrThoseThatItFollows(t *testing.T) {
 	w := suiteCase{cmake: `add_test(bad app 1)
 		add_test(after app)
 		add_test(use app)
 		add_test(clean app 1)
-		set_tests_properties(after PROPERTIES DEPENDS bad)
+		add_test(unready app)
+		set_tests_properties(bad PROPERTIES FIXTURES_SETUP g)
+		set_tests_properties(unready PROPERTIES FIXTURES_REQUIRED g)
+		add_test(early app 1)
+		set_tests_properties(after PROPERTIES DEPENDS early)
 		set_tests_properties(use PROPERTIES FIXTURES_REQUIRED f)
 		set_tests_properties(clean PROPERTIES FIXTURES_CLEANUP f)`}.write(t)
 	expectTests(t, w, 0, "after", "-R", "after")
-	expectTests(t, w, 1, "use:failure", "-R", "use")
-	contains(t, "the JUnit file", w.Read("junit.xml"), "clean (Failed)")
+	expectTests(t, w, 1, "unready:failure", "-R", "unready")
+	expectTests(t, w, 1, "clean (with use):failure use", "-R", "use")
+	expectTests(t, w, 1, "after bad:failure clean:failure early:failure unready:failure use")
+	notes := w.Quarry("test", "p/build.json", "-R", "use").Expect(t, 1).Stderr
+	contains(t, "the summary", notes, "\n\nfailed:     clean (with use)\n1 test passed, 1 failed.")
 }
 
 // Each test passes without the file, and fails with it, or the reverse.
@@ -160,7 +167,7 @@ func TestTestsRunAloneUnlessInOrder(t *testing.T) {
 		set_tests_properties(skips PROPERTIES SKIP_RETURN_CODE 5)`}.write(t)
 	expectTests(t, w, 0, "first", "-R", "first")
 	expectTests(t, w, 0, "first second setup skips:skipped")
-	built, _ := runTests(t, w, 1, "--in-order")
+	built := expectTests(t, w, 1, "all tests in order:failure first second setup skips:skipped", "--in-order")
 	contains(t, "failure", built.Failure.Message, "not all in order")
 }
 
@@ -227,6 +234,15 @@ func TestATestThatSetsItsOwnShardIsNotSplit(t *testing.T) {
 			expectTests(t, c.write(t), 1, "g:failure", "--shards", "3")
 		})
 	}
+}
+
+func TestATestThatItsOutputCanSkipIsNotSplit(t *testing.T) {
+	w := suiteCase{
+		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\n" +
+			"set_tests_properties(g PROPERTIES SKIP_REGULAR_EXPRESSION skipped)",
+		files: names{"g.c": fakeGoogleTest},
+	}.write(t)
+	expectTests(t, w, 1, "g:failure", "--shards", "3")
 }
 
 func TestATestThatAnEdgeAddsIsRun(t *testing.T) {

@@ -87,11 +87,11 @@ func (x *Translation) chooseTarget(name string) error {
 	return nil
 }
 
-// installs reports whether the goal is the tool's own target "install", or one such as "install/strip".
+// installs reports whether the goal is the tool's own target "install", or one of its kin.
 func (x *Translation) installs() bool {
 	files := manifest.Files(x.targets)
 	return len(files) == 1 && files[0].Producer != nil && files[0].Producer.Console() &&
-		step.Within(x.targets[0].Path, "install")
+		files[0] != x.targets[0] && goal.IsInstall(x.targets[0].Path)
 }
 
 // isGoal reports whether the user has asked for this very edge. Nothing runs beside it then, as in the console pool.
@@ -123,22 +123,24 @@ func (x *Translation) followsBroken(ancestors map[*unit]bool) bool {
 	return false
 }
 
-// targetFile returns the one file for which a target stands, or nil. A target that only runs commands has a name that
-// no command makes.
+// targetFile returns the one file for which a target stands, or nil.
 func (x *Translation) targetFile(target *manifest.Node) *manifest.Node {
 	files := manifest.Files([]*manifest.Node{target})
 	if edge := target.Producer; edge.Phony && len(edge.Inputs) == 1 {
 		// It may have other targets as inputs that only order it.
 		files = manifest.Files(edge.Inputs)
 	}
-	if len(files) != 1 || files[0].Producer == nil || target.Path == "all" ||
-		files[0].Producer.Rule == "CLEAN" || files[0].Producer.Rule == "HELP" {
-		return nil
-	} else if dir, name := path.Split(files[0].Path); path.Base(dir) == "CMakeFiles" ||
-		strings.HasPrefix(name, "meson-internal__") {
+	if len(files) != 1 || files[0].Producer == nil || target.Path == "all" || isCommandsName(files[0]) {
 		return nil
 	}
 	return files[0]
+}
+
+// isCommandsName reports whether CMake or Meson declares an output only so that its command has a name.
+func isCommandsName(output *manifest.Node) bool {
+	dir, name := path.Split(output.Path)
+	return output.Producer != nil && (output.Producer.Rule == "CLEAN" || output.Producer.Rule == "HELP" ||
+		path.Base(dir) == "CMakeFiles" || strings.HasPrefix(name, "meson-internal__"))
 }
 
 // describeGoal completes a build, and returns a function that writes the answer once the recipe is made.

@@ -127,7 +127,7 @@ func (x *Translation) offers() (offers []translate.Offer) {
 }
 
 // aliases offers a file again as each phony target that stands for it alone, as CMake's "app" does for "src/app".
-// An alias never takes a name that has another meaning.
+// One that runs commands stands for the build directory. An alias never takes a name that has another meaning.
 func (x *Translation) aliases(offers []translate.Offer) (aliases []translate.Offer) {
 	taken := map[string]bool{translate.BuildOutput: true, translate.AllTests: true, offline.TestsOutput: true}
 	byName := map[string]translate.Offer{}
@@ -138,7 +138,10 @@ func (x *Translation) aliases(offers []translate.Offer) (aliases []translate.Off
 		if taken[translate.OutputName(target.Path)] || slices.Contains(x.targets[:i], target) {
 			continue
 		}
-		if files := manifest.Files([]*manifest.Node{target}); len(files) == 1 && byName[files[0].Path].Maker != nil {
+		files := manifest.Files([]*manifest.Node{target})
+		if slices.ContainsFunc(files, isCommandsName) && x.targetFile(target) == nil {
+			aliases = append(aliases, translate.Offer{Name: target.Path, Path: x.Dir})
+		} else if len(files) == 1 && byName[files[0].Path].Maker != nil {
 			alias := byName[files[0].Path]
 			alias.Name, alias.Path = target.Path, x.locate(x.versioned(files[0]).Path)
 			aliases = append(aliases, alias)

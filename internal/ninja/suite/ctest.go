@@ -195,7 +195,7 @@ func ofCTest(whole []string) ([]Test, error) {
 				for _, fixture := range textsOf(property.Value) {
 					servers[fixture] = append(servers[fixture], test.Name)
 				}
-			case "WILL_FAIL", "PASS_REGULAR_EXPRESSION":
+			case "WILL_FAIL", "PASS_REGULAR_EXPRESSION", "SKIP_REGULAR_EXPRESSION":
 				test.IsJudgedWhole = true
 			case "FIXTURES_REQUIRED":
 				fixtures[test.Name] = textsOf(property.Value)

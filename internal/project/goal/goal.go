@@ -4,7 +4,10 @@
 // Both ends are the same program, since the client uploads itself, so nothing here needs a version.
 package goal
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"path"
+)
 
 // Variable of the generator holds its Goal. Edges do not get it, so all goals share their steps.
 const Variable = "QUARRY_GOAL"
@@ -39,6 +42,12 @@ func Parse(text string) (g Goal, err error) {
 		err = json.Unmarshal([]byte(text), &g)
 	}
 	return g, err
+}
+
+// IsInstall reports whether a target has one of the names with which CMake and Meson install, such as "lib/install".
+func IsInstall(target string) bool {
+	dir, name := path.Split(target)
+	return name == "install" || path.Base(dir) == "install" && (name == "strip" || name == "local")
 }
 
 // The outputs of every translation.
