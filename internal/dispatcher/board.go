@@ -19,6 +19,7 @@ type board struct {
 	waiting, running int                  // of the tasks
 	storing          []*task              // all whose runs have left their slots, and some that had by the last tick
 	orphans          []*task              // adopted from an earlier leader, oldest first
+	retries          []*task              // all that stand in line for a next attempt, and some that did a second ago
 	toDecline        []*task              // of loans, that are parked
 
 	builds       map[string]*build // the unfinished ones, by id
@@ -293,6 +294,7 @@ func (bd *board) enqueue(t *task) {
 		t.enqueued = bd.now
 	}
 	bd.setState(t, queued)
+	bd.listRetry(t)
 	for p := range t.hosts {
 		for b := range t.builds {
 			if !b.dropped {

@@ -99,10 +99,13 @@ func (ep *epoch) untriedIn(t *task, p *peer) int {
 	return builders
 }
 
+func (ep *epoch) hasUntriedElsewhere(t *task) bool {
+	return slices.ContainsFunc(ep.peers, func(p *peer) bool { return ep.untriedIn(t, p) > 0 })
+}
+
 // retryElsewhere has t ask for a builder on which it has yet to be tried, if only other cells have such.
 func (bd *board) retryElsewhere(t *task) bool {
-	if t.lent || t.isUntroubled() || t.state != running || t.hasUntried() ||
-		!slices.ContainsFunc(bd.peers, func(p *peer) bool { return bd.untriedIn(t, p) > 0 }) {
+	if t.lent || t.isUntroubled() || t.state != running || t.hasUntried() || !bd.hasUntriedElsewhere(t) {
 		return false
 	}
 	bd.ask(t, message.ForRetry)

@@ -132,6 +132,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	}
 	if everySecond {
 		d.tellHoldings()
+		d.reviewRetries()
 	}
 	d.settleFailures()
 	d.dropOrphans()

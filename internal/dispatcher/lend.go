@@ -43,6 +43,7 @@ type loan struct {
 	task     *task     // while it waits in line
 	room     *attempt  // once it is granted. It is not among its builder's attempts
 	stops    int       // that its step has had
+	forRetry bool      // its home cell wants only a builder on which the step has not been tried
 	leased   bool
 	serial   uint64 // its place among this epoch's leases, by when it was passed on; 0 if the builder restated it
 }
@@ -138,7 +139,7 @@ func (l *loan) dropClaimant() {
 }
 
 func (d *Dispatcher) takeRequest(p *peer, request message.LoanRequest) {
-	l := &loan{home: p, name: toLeaseName(request.Name)}
+	l := &loan{home: p, name: toLeaseName(request.Name), forRetry: request.Terms == message.ForRetry}
 	t := &task{taskKey: taskKey{id: request.Task.ID, lent: true}, loan: l, created: d.now}
 	c := d.setClaimant(l, request)
 	l.task, p.loans[l.name], p.fresh = t, l, append(p.fresh, l)

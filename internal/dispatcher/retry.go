@@ -1,10 +1,21 @@
 package dispatcher
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+)
 
 // A step may fail because of its builder, in a way that no sandbox hides. A builder that fails steps quickly always
 // has a free slot, so it would get all their attempts. So the next attempt waits for a builder on which the step has
 // failed less often, if there is one. If it passes there, that counts against the builders on which it failed.
+//
+// But batch steps must not hold up a higher priority. They cannot be stopped if they have been stopped twice, or are
+// within their part of the slots. So a builder on which only they are in the way is waited for only so long.
+
+// batchPatience is that time. Batch steps that can be stopped have long given way by then, and most others have ended.
+const batchPatience = 10 * time.Second
 
 func (t *task) failuresOn(b *builder) (failures int) {
 	for _, name := range t.failedOn {
@@ -23,7 +34,8 @@ func (t *task) avoids(b *builder) bool {
 // One that has lost an attempt of t is not, or t could go back and forth between it and the line for ever.
 func (t *task) hasBuilderBelow(failures int) bool {
 	serves := func(b *builder) bool {
-		return b.Size().Holds(t.size()) && !b.Sidelined() && t.failuresOn(b) < failures && t.lossesOn(b) == 0
+		return b.Size().Holds(t.size()) && !b.Sidelined() && t.failuresOn(b) < failures && t.lossesOn(b) == 0 &&
+			(t.retryWaited < batchPatience || !t.isKeptOffByBatch(b))
 	}
 	for p := range t.hosts {
 		if slices.ContainsFunc(p.Members, serves) {
@@ -31,6 +43,49 @@ func (t *task) hasBuilderBelow(failures int) bool {
 		}
 	}
 	return false
+}
+
+// isKeptOffByBatch reports whether t would lack room on b even once all but its batch steps had ended.
+func (t *task) isKeptOffByBatch(b *builder) bool {
+	room := b.Room()
+	for a := range occupants(b) {
+		if a.task == nil || a.task.aboveBatch > 0 {
+			room = room.Plus(a.size())
+		}
+	}
+	return t.aboveBatch > 0 && !t.fitsIn(b, room)
+}
+
+// listRetry takes a step that begins to wait.
+func (bd *board) listRetry(t *task) {
+	if t.failedOn != nil && !t.listedRetry {
+		t.listedRetry, bd.retries = true, append(bd.retries, t)
+	}
+}
+
+// reviewRetries comes once a second. If a step has given up on this cell's builders, it tries those of the others
+// before it returns to one on which it has failed.
+func (bd *board) reviewRetries() {
+	bd.retries = slices.DeleteFunc(bd.retries, func(t *task) bool {
+		t.listedRetry = t.state.waiting()
+		return !t.listedRetry
+	})
+	if bd.leaderless || !bd.knowsTheFarm() { // nothing is stopped meanwhile
+		return
+	}
+	for _, t := range slices.Clone(bd.retries) {
+		if t.aboveBatch == 0 {
+			continue
+		}
+		t.retryWaited += time.Second
+		switch {
+		case t.retryWaited < batchPatience || t.state != queued && t.state != reserved || t.hasUntried():
+		case t.lent && t.loan.forRetry:
+			bd.decline(t.loan)
+		case !t.lent && t.retryWaited == batchPatience && bd.hasUntriedElsewhere(t):
+			bd.ask(t, message.ForRetry)
+		}
+	}
 }
 
 // judgeFailures takes a run of t that has passed on b.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func testNamed(name string) step.Want {
@@ -44,6 +45,55 @@ func TestNextAttemptsWaitForABuilderOnWhichTheyHaveNotFailed(t *testing.T) {
 		f.succeed(sound)
 	}
 	f.wantAnswers("tests", "entry", "entry", "entry")
+}
+
+// The one batch step is within its priority's part of the slots, so it cannot be stopped.
+func TestANextAttemptWaitsOnlySoLongBehindABatchStep(t *testing.T) {
+	for priority, returns := range map[wire.Priority]bool{wire.Urgent: true, wire.Normal: true, wire.Batch: false} {
+		f := newFarm(t)
+		other := f.addBuilder("other", 1)
+		f.submitAt(wire.Batch, "long", wants("long")...)
+		b := f.addBuilder("b", 1)
+		f.submitAt(priority, "tests", testNamed("t"))
+		f.send(b, failure(f.take(b)))
+		f.pass(8 * time.Second)
+		f.wantIdle(b)
+		if f.pass(3 * time.Second); len(b.running) == 1 != returns || len(other.aborted) > 0 {
+			t.Errorf("at %v, the free builder runs %d steps, and %d were stopped", priority, len(b.running), len(other.aborted))
+		}
+	}
+}
+
+// flakyRegion has a step "t" that fails once, a step "long" that lasts an hour, and "busy", which lasts 20 s.
+func flakyRegion(t *testing.T, slots ...[]int) *region {
+	r := newRegion(t, 0, slots...)
+	r.fails = func(name string, run int) bool { return name == "t" && run == 1 }
+	r.takes = func(name string) time.Duration {
+		return map[string]time.Duration{"t": time.Second, "long": time.Hour, "busy": 20 * time.Second}[name]
+	}
+	return r
+}
+
+func TestANextAttemptWaitsOnlySoLongBehindAnotherCellsBatchStep(t *testing.T) {
+	r := flakyRegion(t, []int{1}, []int{1})
+	r.submit(r.cells[1], "long", "ci", wire.Batch, wide("long", 1))
+	r.pass(time.Second)
+	b := r.submit(r.cells[0], "tests", "ada", wire.Urgent, testNamed("t"))
+	r.pass(20 * time.Second)
+	r.wantStarts("long on builder-1", "t on builder-0", "t on builder-0")
+	r.wantOutcome(b, "")
+}
+
+func TestANextAttemptThatGivesUpOnItsCellWaitsForAnothersBuilder(t *testing.T) {
+	r := flakyRegion(t, []int{1, 1}, []int{1})
+	r.submit(r.cells[0], "long", "ci", wire.Batch, wide("long", 1))
+	r.pass(time.Second)
+	r.submit(r.cells[1], "busy", "bob", wire.Normal, wide("busy", 1))
+	r.pass(time.Second)
+	b := r.submit(r.cells[0], "tests", "ada", wire.Urgent, testNamed("t"))
+	r.pass(30 * time.Second)
+	r.wantStarts("long on builder-0", "busy on builder-2", "t on builder-1", "t on builder-2")
+	r.wantOutcome(b, "")
 }
 
 func TestANextAttemptStaysIfNoOtherBuilderCanRunIt(t *testing.T) {

@@ -70,6 +70,9 @@ type task struct {
 	enqueued time.Duration // when it last began to wait for a slot
 	excused  time.Duration // when it last waited for a builder that will be back, which no_builder does not count
 
+	listedRetry bool          // it is in board.retries
+	retryWaited time.Duration // for how long a priority above batch has waited for its next attempt, in whole seconds
+
 	// describe sets these three when the task first comes to the front of the line.
 	inputs     *placement.Step
 	historyKey history.Key
