@@ -92,6 +92,8 @@ func (r *runCommand) run(command *cobra.Command, args []string) error {
 	source, err := r.openSource(args[0])
 	if err != nil {
 		return err
+	} else if source.Output == nil && r.project == nil && filepath.Ext(source.File) != ".json" {
+		return usageErrorf("name the recipe too, as in %s^%s", defaultRecipe, source.File)
 	} else if source.Output == nil || *source.Output == "" {
 		return usageErrorf("name the program, as in %s^app", source.File)
 	}

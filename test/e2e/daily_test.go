@@ -120,6 +120,8 @@ func TestRunStartsAProgramWithItsLibraries(t *testing.T) {
 			w.Shell("sed -i 's/return 1/return 2/' p/d/inner.c")
 			equal(t, "output after an edit", w.Quarry("run", "p/build.json^main").Expect(t, 7).Stdout, "42 made \n")
 			contains(t, "error", w.Quarry("run", "p/build.json^all").Expect(t, 2).Stderr, "no program")
+			contains(t, "error", w.Quarry("run", "main").Expect(t, 2).Stderr, "as in build.json^main")
+			contains(t, "error", w.Quarry("run", "p/build.json").Expect(t, 2).Stderr, "as in p/build.json^app")
 			contains(t, "error", w.Quarry("run", "p/build.json^outer").Expect(t, 2).Stderr, "no program")
 			w.Write("p/main.c", "#error broken")
 			equal(t, "output of an old program", w.Quarry("run", "p/build.json^main").Expect(t, 1).Stdout, "")
