@@ -131,3 +131,18 @@ File locks, and the leader's waits for a fact that it has proposed, now wait for
 - `test/ninja` met Go's limit of ten minutes for a package. It needs 440 s of processor time, and with a longer limit it passed in 600 s beside `test/e2e`. The README's command now gives one.
 - `TestDirectoryBombsFailAlone` waited 150 s for builds that need about 26 s of one scheduler thread, while other tests had the cores. I took that for the other work's doing, until it failed again
   in a run that had 84% of the two cores. It now bounds the scheduler's processor time by those 150 s, where it had allowed that much wall time for each of eight builds.
+
+## The builder's words
+
+The older files of this journal use the words on the left.
+
+| was | is | why |
+| --- | --- | --- |
+| a sandbox's *cell* | jail | A cell is a part of the farm. |
+| a step's *witness* | sentinel | A witness is a cache node. |
+| habit | read set | It is the field's word. The name in a sample stays `/habit`, for 0.9's sake. |
+| attic | stash | |
+| inquest | traced rerun | |
+| hearsay | unconfirmed | |
+| untold; misled | hides its limit; `sysinfo` failed | |
+| vigil; peephole; slumber; crowd | stall detector; sleep probe; idle spans; the steps' memory | |

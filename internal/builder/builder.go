@@ -57,7 +57,7 @@ type builder struct {
 	doubts        chan struct{}  // a transfer is slow: probe the cache now
 	stepMemory    int64          // the most that the operator allows one step
 	mostDiskBytes int64          // see diskLimit
-	born          time.Time
+	born          time.Time      // when this process began
 	monitor       health.Monitor
 	backlog       func() time.Duration // of the connection to the leader
 	hasBadLink    func() bool          // to the cache
@@ -71,16 +71,16 @@ type builder struct {
 
 	mu          sync.Mutex
 	table       *leases.Table
-	jobs        map[leases.Name]*job
-	runner      *runner            // nil only while the table has a problem
-	stopped     []stoppedLog       // oldest first
-	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
-	verdict     health.Verdict
-	prefetching int
-	loggedImage content.Digest
-	doubt       *image.Doubt // the latest
-	rots        []rot        // oldest first
-	rotsTold    int          // on the present stream
+	jobs        map[leases.Name]*job // one for each lease that has started, until the leader settles it
+	runner      *runner              // nil only while the table has a problem
+	stopped     []stoppedLog         // oldest first
+	excerpts    []*wire.LogExcerpt   // that the leader has asked for, and not been sent
+	verdict     health.Verdict       // the monitor's latest
+	prefetching int                  // at most maxPrefetches
+	loggedImage content.Digest       // so that the log describes each image once
+	doubt       *image.Doubt         // the latest
+	rots        []rot                // oldest first
+	rotsTold    int                  // on the present stream
 
 	link *failover.Link // nil in some tests
 }

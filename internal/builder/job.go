@@ -165,7 +165,7 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 		disk, _ := errors.AsType[staging.SmallDiskError](err)
 		return &wire.Report{
 			Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}, Timing: timing,
-			Killed: errors.Is(err, execute.ErrKilled), Hearsay: errors.Is(err, execute.ErrHearsay), SmallDisk: disk.Bytes,
+			Killed: errors.Is(err, execute.ErrKilled), Hearsay: errors.Is(err, execute.ErrUnconfirmed), SmallDisk: disk.Bytes,
 		}
 	}
 	report := leases.Fault(wire.Fault_CAUSE_BUILDER, err.Error())

@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// leavePoll is how often a leaving builder looks whether it may go. Nobody notices so short a delay.
 	leavePoll = 20 * time.Millisecond
 	// A leaving builder waits idleWait to be dismissed once it has no work, and orphanWait for a leader while it has some.
 	idleWait   = 2 * time.Second

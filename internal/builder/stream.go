@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// heartbeat is short enough for a scheduler to notice a silence of a second.
 	heartbeat = 250 * time.Millisecond
 	// narrowHeartbeat applies while heartbeats fill the leader's link. News then gathers, so that a short step takes one
 	// message and not four.

@@ -24,6 +24,7 @@ import (
 const (
 	runnerPrefix = "scratch-quarry-"
 
+	// checkInterval is how often a runner is tested.
 	checkInterval = 250 * time.Millisecond
 	// stuckChecks counts intervals, not time, so that a paused process does not seem stuck.
 	stuckChecks = 60

@@ -429,7 +429,7 @@ func TestAGeneratorWithAHabitSpreadsWithoutItsTree(t *testing.T) {
 	}
 }
 
-var habit = []content.Mount{{Path: step.HabitName, Node: content.File(content.Empty, false)}}
+var habit = []content.Mount{{Path: step.ReadSetName, Node: content.File(content.Empty, false)}}
 
 // configureOften starts a generator for thirty commits, none of which ends. It returns how many leases had no sample,
 // and how many builders were told to fetch the whole tree.

@@ -54,7 +54,7 @@ type swarmWatch struct {
 	began, looked waits.Instant
 }
 
-func (s *swarms) watch(c *cell, r *request, held *holdups) *swarmWatch {
+func (s *swarms) watch(c *jail, r *request, held *holdups) *swarmWatch {
 	w := &swarmWatch{swarms: s, root: c.proc("root"), request: r, held: held, began: waits.Now(), looked: waits.Now()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// serve makes a cell, and runs steps in it until it is spent or the builder has done with it.
+// serve makes a jail, and runs steps in it until it is spent or the builder has done with it.
 func (s *supervisor) serve(socket int, files *os.File) {
 	defer release(files)
 	builder, err := openChannel(socket)
@@ -21,9 +21,9 @@ func (s *supervisor) serve(socket int, files *os.File) {
 		return
 	}
 	defer release(builder)
-	s.processors.claim(cellShare)
-	defer s.processors.claim(-cellShare)
-	c, err := newCell(s.settings, files)
+	s.processors.claim(jailShare)
+	defer s.processors.claim(-jailShare)
+	c, err := newJail(s.settings, files)
 	if err == nil {
 		defer c.forgetSystem()
 		defer c.destroy()
@@ -41,7 +41,7 @@ func (s *supervisor) serve(socket int, files *os.File) {
 	}
 }
 
-func (c *cell) introduce(builder *channel) error {
+func (c *jail) introduce(builder *channel) error {
 	namespace, err := os.Open(c.proc("ns/pid"))
 	if err != nil {
 		c.destroy()
@@ -53,8 +53,8 @@ func (c *cell) introduce(builder *channel) error {
 		descriptorOf(c.files), descriptorOf(c.pidfd), descriptorOf(namespace))
 }
 
-// attempt runs one step, answers the builder, and reports whether the cell is as new again.
-func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder *channel) (reusable bool) {
+// attempt runs one step, answers the builder, and reports whether the jail is as new again.
+func (s *supervisor) attempt(c *jail, r *request, output, volume []int, builder *channel) (reusable bool) {
 	filter, paused, dog := s.filterFor(r), s.watchPauses(c), s.newWatchdog(c, r)
 	if filter.log != nil {
 		defer filter.log.Release()
@@ -128,7 +128,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	} else if !decided {
 		verdict = c.outcome(r, dog)
 	}
-	s.crowd.note(dog, 0)
+	s.stepsMemory.note(dog, 0)
 	verdict.Exit.PeakMemory = max(dog.peak, s.beyondOwn(c.turn.largest<<10)+dog.files)
 	if exit := &verdict.Exit; exit.Ending == Exited && c.pid > 0 {
 		exit.Unheld = r.OnDisk && !filter.listens
@@ -142,7 +142,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
-	verdict.Exit.Misled = filter.witnessed && held.tracer.activity.Demand().Withdrawn > 0
+	verdict.Exit.SysinfoFailed = filter.hasSentinel && held.tracer.activity.Demand().Withdrawn > 0
 	verdict.Waits, verdict.Exit.Overloaded = waited, load.end(verdict.Exit.Forks)
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
@@ -177,12 +177,12 @@ func (p *process) refused() bool {
 }
 
 // outcome reads what init and the main process left in memory.
-func (c *cell) outcome(r *request, dog *watchdog) reply {
+func (c *jail) outcome(r *request, dog *watchdog) reply {
 	t := &c.turn
 	if t.main.refused() {
 		return reply{Exit: Exit{Ending: NotStarted, Reason: t.main.failure().Error()}}
 	}
-	if err := cmp.Or(c.failure(), t.witness.failure(), t.main.failure()); err != nil {
+	if err := cmp.Or(c.failure(), t.sentinel.failure(), t.main.failure()); err != nil {
 		return reply{Fault: newFault(err, true)}
 	}
 	switch errno := t.main.errno; {

@@ -36,7 +36,7 @@ func TestTheConnectorTellsOfTheBriefestChildsDeath(t *testing.T) {
 		t.Skip(err)
 	}
 	f := start(t, Config{})
-	for range 3 { // in one cell, where it can
+	for range 3 { // in one jail, where it can
 		for script, want := range map[string]bool{
 			`sh -c 'kill $$'; true`:                         true,
 			`(sh -c 'kill -9 $$'; true) | cat; sleep 100 &`: true,

@@ -1,6 +1,6 @@
 package sandbox
 
-// Where the builder is told that its cgroup is delegated to it, each cell has one below that. A step's processes
+// Where the builder is told that its cgroup is delegated to it, each jail has one below that. A step's processes
 // are in it from their start, and its init is not. Nothing above the builder's own cgroup is read or written.
 
 import (
@@ -20,7 +20,7 @@ import (
 // builderLeaf holds the builder's own processes, since a cgroup that has children can hold none.
 const builderLeaf = "builder"
 
-// takeCgroup returns the directory of this process's cgroup, ready for those of cells.
+// takeCgroup returns the directory of this process's cgroup, ready for those of jails.
 var takeCgroup = sync.OnceValues(func() (string, error) {
 	memberships, err := os.ReadFile("/proc/self/cgroup")
 	if err == nil {
@@ -47,7 +47,7 @@ func divideCgroup(mount, memberships string) (string, error) {
 			return "", fmt.Errorf("%s lacks the controller %q", dir, controller)
 		}
 	}
-	sweepCgroups(dir + "/cell-")
+	sweepCgroups(dir + "/cell-") // the earlier word for a jail, which 0.9 leaves behind too
 	if err := os.MkdirAll(dir+"/"+builderLeaf, 0o755); err != nil {
 		return "", err
 	}
@@ -67,8 +67,8 @@ func divideCgroup(mount, memberships string) (string, error) {
 	return dir, err
 }
 
-// cellCgroups begins the path of each cgroup of the supervisor with that namespace.
-func cellCgroups(dir string, namespace uint32) string {
+// jailCgroups begins the path of each cgroup of the supervisor with that namespace.
+func jailCgroups(dir string, namespace uint32) string {
 	return fmt.Sprint(dir, "/cell-", namespace, "-")
 }
 
@@ -87,11 +87,11 @@ func setControl(dir, file string, value any) error {
 	return os.WriteFile(dir+"/"+file, fmt.Append(nil, value), 0o644)
 }
 
-// A cgroup is the directory of a cell's. Its counters are zero until a step meets a bound, which spends the cell.
+// A cgroup is the directory of a jail's. Its counters are zero until a step meets a bound, which spends the jail.
 type cgroup string
 
 func newCgroup(parent string, limits Limits) (cgroup, error) {
-	dir, err := os.MkdirTemp(filepath.Split(cellCgroups(parent, namespaceOf("self", "pid"))))
+	dir, err := os.MkdirTemp(filepath.Split(jailCgroups(parent, namespaceOf("self", "pid"))))
 	if err != nil {
 		return "", err
 	}

@@ -85,7 +85,7 @@ func TestACgroupsCountersEndOrVoidARun(t *testing.T) {
 	}
 }
 
-func TestAFreezeOfOneCellIsAPause(t *testing.T) {
+func TestAFreezeOfOneJailIsAPause(t *testing.T) {
 	const variable = "QUARRY_TEST_CGROUP"
 	dir := os.Getenv(variable)
 	if onlyIf(t, true); dir == "" {
@@ -94,7 +94,7 @@ func TestAFreezeOfOneCellIsAPause(t *testing.T) {
 	must(t, setControl(dir, "cgroup.procs", os.Getpid()))
 	f := start(t, Config{Cgroup: true, Limits: Limits{MemoryBytes: 64 << 20, Processes: 20}})
 	must(t, setControl(filepath.Dir(dir), "cgroup.procs", os.Getpid())) // or else it would freeze itself
-	cells := func() []string {
+	jails := func() []string {
 		found, _ := filepath.Glob(dir + "/cell-*")
 		return found
 	}
@@ -106,17 +106,17 @@ func TestAFreezeOfOneCellIsAPause(t *testing.T) {
 		}
 	}
 	for name, pause := range map[string]func(int){
-		"the cell":    func(int) { freeze(cells()...) },
+		"the jail":    func(int) { freeze(jails()...) },
 		"the service": func(int) { freeze(dir) },
 		"the builder": func(int) { freeze(dir + "/" + builderLeaf) },
-		"the cell, for no time": func(int) {
-			for _, g := range cells() {
+		"the jail, for no time": func(int) {
+			for _, g := range jails() {
 				must(t, setControl(g, "cgroup.freeze", 1))
 				must(t, setControl(g, "cgroup.freeze", 0))
 			}
 		},
-		"the cell without its sleeper": func(int) {
-			for _, g := range cells() {
+		"the jail without its sleeper": func(int) {
+			for _, g := range jails() {
 				members, _ := os.ReadFile(g + "/cgroup.procs")
 				for _, member := range strings.Fields(string(members)) {
 					if pid, _ := strconv.Atoi(member); namespaceOf(pid, "pid") == f.namespace {
@@ -124,7 +124,7 @@ func TestAFreezeOfOneCellIsAPause(t *testing.T) {
 					}
 				}
 			}
-			freeze(cells()...)
+			freeze(jails()...)
 		},
 	} {
 		if !f.meddled(waitingVictim, pause).Paused {

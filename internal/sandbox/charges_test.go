@@ -33,8 +33,8 @@ func TestOneLookFindsAMemfdFileThatIsOnlyMapped(t *testing.T) {
 		step := descendants(f.supervisor.Pid, "python3")
 		defer signalAll(step, unix.SIGKILL)
 		dog := &watchdog{
-			limits: Limits{MemoryBytes: 100 << 20, DiskBytes: 1 << 30, Processes: DefaultProcesses},
-			crowd:  &crowd{steps: map[*watchdog]int64{}}, space: space,
+			limits:      Limits{MemoryBytes: 100 << 20, DiskBytes: 1 << 30, Processes: DefaultProcesses},
+			stepsMemory: &stepsMemory{steps: map[*watchdog]int64{}}, space: space,
 			init: step[0], root: fmt.Sprint("/proc/", step[0], "/root"),
 		}
 		exit = dog.inspectTasks()

@@ -102,10 +102,10 @@ func (s *Sandbox) isGone() bool {
 	}
 }
 
-// A line is the builder's end of one cell.
+// A line is the builder's end of one jail.
 type line struct {
 	*channel
-	files, init *os.File // the cell's tmpfs, and a pidfd
+	files, init *os.File // the jail's tmpfs, and a pidfd
 	namespace   *os.File // of process ids. While it is open, no other has its number
 	number      uint32
 	initID      int32  // as this process knows it
@@ -115,11 +115,11 @@ type line struct {
 	uppers      uint64 // how many have been made there
 	stopped     atomic.Bool
 	expiry      *time.Timer
-	label       any    // of its Attic
+	label       any    // of its Stash
 	fresh       [5]any // the attributes of a new directory there
 }
 
-// dial has the supervisor make a cell, on a volume if one is given.
+// dial has the supervisor make a jail, on a volume if one is given.
 func (s *Sandbox) dial(volume ...*os.File) (*line, error) {
 	ours, theirs, err := newChannel()
 	if err != nil {
@@ -184,7 +184,7 @@ func (l *line) call(ctx, timely context.Context, r *request, spec *Spec, exposed
 	})
 	spare := context.AfterFunc(timely, l.terminate)
 	defer func() {
-		if disarmed, spared := disarm(), spare(); !disarmed || !spared { // neither may meet the cell's next step
+		if disarmed, spared := disarm(), spare(); !disarmed || !spared { // neither may meet the jail's next step
 			l.stopped.Store(true)
 		}
 	}()
@@ -240,7 +240,7 @@ func (l *line) copyOutput(to io.Writer, output io.Reader) error {
 	return err
 }
 
-// stop kills the step, and its cell with it.
+// stop kills the step, and its jail with it.
 func (l *line) stop() {
 	l.stopped.Store(true)
 	_ = l.readable.SetDeadline(time.Now().Add(patience)) // it fails only when the line is closed
@@ -254,7 +254,7 @@ func kill(pidfd *os.File) {
 	}
 }
 
-// settle waits until the last step's mounts are gone, and reports whether the cell can serve another.
+// settle waits until the last step's mounts are gone, and reports whether the jail can serve another.
 func (l *line) settle() bool {
 	if !l.called {
 		return true

@@ -36,17 +36,17 @@ type holdups struct {
 	dragged    bool             // some did, and a server was later than a busy machine explains
 	behind     []*question      // open ones that it was seen to wait behind
 	unanswered []*question      // open ones that are late
-	slumber    slumber
+	idleSpans  idleSpans
 
 	waited, exposed, silent waits.Tally // see end
 }
 
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
-func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, filter stepFilter) *holdups {
+func (s *supervisor) watchHoldups(c *jail, r *request, volume []int, filter stepFilter) *holdups {
 	h := &holdups{init: c.procDir, looked: waits.Now(), timed: r.isTimed(s.Guarded)}
-	h.mayBeBlocked = func() bool { return !h.timed || s.peephole.MayBeBlocked(c.namespace) }
+	h.mayBeBlocked = func() bool { return !h.timed || s.sleepProbe.MayBeBlocked(c.namespace) }
 	if filter.listens {
-		h.tracer = s.watchTracer(filter.witnessed)
+		h.tracer = s.watchTracer(filter.hasSentinel)
 	}
 	if r.Lowered {
 		h.lowering = &lowering{root: h.init + "root"}
@@ -60,7 +60,7 @@ func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, filter step
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.watch = s.vigil.join(h.look)
+	h.watch = s.stallDetector.join(h.look)
 	return h
 }
 
@@ -81,7 +81,7 @@ func (h *holdups) look() {
 	round := waits.Span{From: h.looked, To: waits.Now()}
 	h.lookAtServers(round)
 	if round.Length() >= leastGap/2 || slices.ContainsFunc(h.pulses, (*pulse).isLate) { // gaps may follow
-		h.slumber.look(h.init + "root")
+		h.idleSpans.look(h.init + "root")
 	}
 	if h.lowering != nil {
 		h.lowering.look()
@@ -91,7 +91,7 @@ func (h *holdups) look() {
 
 // blind returns the times at which the supervisor could not look, and the step may have been awake.
 func (h *holdups) blind() []waits.Span {
-	return waits.Without(h.watch.gapsSince(0), h.slumber.times.Spans()...)
+	return waits.Without(h.watch.gapsSince(0), h.idleSpans.times.Spans()...)
 }
 
 // isVoid reports whether a run is known to have waited too long already. Times at which the supervisor could not look
@@ -119,7 +119,7 @@ func (h *holdups) lookAtServers(round waits.Span) {
 	} else if slow {
 		h.exposed.Add(round)
 	}
-	excused := busyFactor * h.watch.vigil.lateness
+	excused := busyFactor * h.watch.stallDetector.lateness
 	h.dragged = slices.ContainsFunc(h.pulses, func(p *pulse) bool { return p.took() >= p.late+excused })
 	if dragged && h.dragged {
 		h.waited.Add(round)
@@ -157,7 +157,7 @@ func stillOpen(questions []*question, tally *waits.Tally) []*question {
 
 // blockedThreads counts the tracer as one, since it reads the step's files while a call waits for it.
 func (h *holdups) blockedThreads() map[string]int64 {
-	if awaitsExec(h.init) || awaitsExec(fmt.Sprint(h.init, "root/proc/1/task/", witnessID, "/")) {
+	if awaitsExec(h.init) || awaitsExec(fmt.Sprint(h.init, "root/proc/1/task/", sentinelID, "/")) {
 		return nil // no program of the step has begun
 	}
 	blocked := map[string]int64{}

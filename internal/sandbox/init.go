@@ -1,6 +1,6 @@
 package sandbox
 
-// A cell's init is a process that shares the supervisor's memory and runs the
+// A jail's init is a process that shares the supervisor's memory and runs the
 // functions of this file on a stack of its own. So starting one copies no page
 // table and loads no program. The Go runtime does not know of it, hence:
 //
@@ -46,7 +46,7 @@ type systemCall struct {
 	ownFault  bool          // if it fails for a path's sake, the step asked for what cannot be
 }
 
-// A process is an init, its witness, or the step's main process up to its exec.
+// A process is an init, its sentinel, or the step's main process up to its exec.
 type process struct {
 	script []systemCall  // made first, in order, up to the first failure
 	made   int           // how many of them succeeded
@@ -59,13 +59,13 @@ type process struct {
 	receive systemCall   // waits for a cue
 	message unix.Msghdr  // of receive
 	count   []systemCall // fills in tmp's space, the turn's loadavg, and the gauges
-	tidying []systemCall // leaves the cell as new, but for the files in /tmp and the turn's mounts
+	tidying []systemCall // leaves the jail as new, but for the files in /tmp and the turn's mounts
 	gauges  *[2]gauges   // as they are, and as they were before the first step
-	setting []systemCall // opens and sets those. If that fails, the cell serves once
+	setting []systemCall // opens and sets those. If that fails, the jail serves once
 	tmp     tmpMount
 	turn    turn
 
-	// For a witness:
+	// For a sentinel:
 	serves *turn
 	id     int32 // which the kernel clears when it ends
 
@@ -73,33 +73,33 @@ type process struct {
 	stack [4096]byte // the linker holds a chain of nosplit functions to less than 1 KiB
 }
 
-// A turn is one step in a cell.
+// A turn is one step in a jail.
 type turn struct {
 	before, after []systemCall // init makes them around the step
 	main          *process
-	witness       *process // or nil
+	sentinel      *process // or nil
 
 	// The outcome, written by init.
 	made              int           // of before
 	errno, cloneErrno syscall.Errno // of the next of those, and of starting main
 	reaped            bool          // status is main's, and no other process is left
-	reset             bool          // the cell can serve again
+	reset             bool          // the jail can serve again
 	tidy              bool          // nothing is left to undo
 	stopped           bool          // one of init's children has been, such as main
 	status            syscall.WaitStatus
 	leftovers         int      // processes that outlived main
 	blocks            int64    // written by all processes
 	largest           int64    // KiB, the most that one had resident. Up to its exec, main has the supervisor's
-	loadavg           [80]byte // the cell's, which ends with its last process id
+	loadavg           [80]byte // the jail's, which ends with its last process id
 }
 
-// gauges show whether a step has used its cell's network or IPC namespace, or left attributes on /tmp.
+// gauges show whether a step has used its jail's network or IPC namespace, or left attributes on /tmp.
 type gauges struct {
 	texts  [160]uint64 // of files and calls, each in its own words
 	queues unix.Stat_t
 }
 
-// A tmpMount is a cell's /tmp. It serves the next step only if the last one left no file there, not even a nameless one.
+// A tmpMount is a jail's /tmp. It serves the next step only if the last one left no file there, not even a nameless one.
 type tmpMount struct {
 	mount   []systemCall
 	unmount systemCall
@@ -180,8 +180,8 @@ func (t *turn) prepare() bool {
 //go:nosplit
 //go:norace
 func (t *turn) take() bool {
-	if t.witness != nil {
-		return t.runBefore(t.witness)
+	if t.sentinel != nil {
+		return t.runBefore(t.sentinel)
 	}
 	return t.run()
 }

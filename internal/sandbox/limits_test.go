@@ -305,7 +305,7 @@ libc, answer = ctypes.CDLL(None), ctypes.create_string_buffer(200)
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
 os._exit(7 * any(libc.sysinfo(answer) for _ in range(5000000)))`))
-	if exit.Code == 7 && !exit.Misled {
+	if exit.Code == 7 && !exit.SysinfoFailed {
 		t.Error("it was interrupted, and the run would count")
 	} else if exit.Code != 7 && !exit.Success() {
 		t.Error(exit, output)

@@ -1,7 +1,7 @@
 package sandbox
 
-// Without FUSE, steps see the machine's own directories. Each cell has those behind overlays of its own, so that a lock
-// binds no other cell, nor the machine. See journal/bugs/system-times-and-locks.md.
+// Without FUSE, steps see the machine's own directories. Each jail has those behind overlays of its own, so that a lock
+// binds no other jail, nor the machine. See journal/bugs/system-times-and-locks.md.
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A liveMount shows a cell one path of systemDir.
+// A liveMount shows a jail one path of systemDir.
 type liveMount struct {
 	path     string
 	overlaid bool // or else it is bound, with all its mounts

@@ -94,7 +94,7 @@ func TestAFullLogHidesNoLook(t *testing.T) {
 	}
 }
 
-func TestACellForgetsTheLinksOfItsLastRoot(t *testing.T) {
+func TestAJailForgetsTheLinksOfItsLastRoot(t *testing.T) {
 	f := start(t, Config{})
 	for _, target := range []string{"/build/one", "/build/two"} {
 		spec := f.spec("/link")

@@ -128,7 +128,7 @@ func (f fixture) shell(script string, lower ...Dir) Spec {
 	return spec
 }
 
-// inTurn runs a step, and frees its cell for the next.
+// inTurn runs a step, and frees its jail for the next.
 func (f fixture) inTurn(spec Spec) (Exit, string) {
 	f.t.Helper()
 	defer spec.Space.Release()

@@ -37,8 +37,8 @@ func (p *plan) overlay(path string, flags uintptr, guarded bool, options string)
 	return p.mount("overlay", path, flags, "xino=on,metacopy=off,redirect_dir=nofollow,nfs_export=off,"+options)
 }
 
-// mountRoot plans all of a cell's stepRoot but /build and /tmp.
-// An overlay has inodes of its own, so a lock on one of its files binds no other cell.
+// mountRoot plans all of a jail's stepRoot but /build and /tmp.
+// An overlay has inodes of its own, so a lock on one of its files binds no other jail.
 func (p *plan) mountRoot(root string, live []liveMount, guarded bool) []systemCall {
 	layers := "lowerdir=" + pointsDir + ":" + overlayEscaper.Replace(root)
 	first := []systemCall{p.overlay(stepRoot, unix.MS_RDONLY, guarded, layers)}
@@ -54,7 +54,7 @@ func (p *plan) mountRoot(root string, live []liveMount, guarded bool) []systemCa
 	})
 }
 
-// mountDevices gives a cell nodes of its own, and so locks of its own, if it is guarded. Only root can make any.
+// mountDevices gives a jail nodes of its own, and so locks of its own, if it is guarded. Only root can make any.
 func (p *plan) mountDevices(guarded bool) []systemCall {
 	const dir, flags = stepRoot + "/dev", unix.MS_NOSUID | unix.MS_NOEXEC
 	if !guarded {

@@ -18,10 +18,10 @@ import (
 
 // A stepFilter is the seccomp program of one step.
 type stepFilter struct {
-	program   []unix.SockFilter
-	listens   bool
-	witnessed bool         // see witness.go. A traced step has no witness, since a shield repeats a call that fails
-	log       *lookups.Log // if set, it tells of the calls that the program lets by, and must be released
+	program     []unix.SockFilter
+	listens     bool
+	hasSentinel bool         // see sentinel.go. A traced step has no sentinel, since a shield repeats a call that fails
+	log         *lookups.Log // if set, it tells of the calls that the program lets by, and must be released
 }
 
 // filterFor holds as few calls of an ordinary step as it can, since a signal makes a held call fail with EINTR.
@@ -50,14 +50,14 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	case held == nil || r.Hindered || !s.canListen:
 		return stepFilter{}
 	}
-	return stepFilter{program: slices.Concat(held, holdListeners, allow), listens: true, witnessed: true}
+	return stepFilter{program: slices.Concat(held, holdListeners, allow), listens: true, hasSentinel: true}
 }
 
 // toldMemory returns the limit if steps must learn of it, and otherwise zero. A JVM takes a quarter of what sysinfo
 // tells, so under a limit as large as the default no call need be held. See journal/telling-the-memory-limit.md.
 func (r *request) toldMemory(usual Limits) int64 {
 	l := r.limits(usual)
-	if r.Untold || !kernelIsAtLeast(5, 19) || l.MemoryBytes >= machineMemory()/2 {
+	if r.HidesLimit || !kernelIsAtLeast(5, 19) || l.MemoryBytes >= machineMemory()/2 {
 		return 0
 	}
 	return l.MemoryBytes
@@ -103,8 +103,8 @@ func (r *request) view() tracer.View {
 	return view
 }
 
-// system returns what the cell's tracers know of its root. Only the machine's own can change under them.
-func (c *cell) system() (*tracer.System, error) {
+// system returns what the jail's tracers know of its root. Only the machine's own can change under them.
+func (c *jail) system() (*tracer.System, error) {
 	if c.known == nil || c.root == systemDir {
 		c.forgetSystem()
 		root, err := unix.Open(c.procDir+"root"+stepRoot, unix.O_PATH|unix.O_CLOEXEC, 0)
@@ -116,7 +116,7 @@ func (c *cell) system() (*tracer.System, error) {
 	return c.known, nil
 }
 
-func (c *cell) forgetSystem() {
+func (c *jail) forgetSystem() {
 	if c.known != nil {
 		c.known.Close()
 		c.known = nil
@@ -141,7 +141,7 @@ func (p *plan) dropHandlers() []systemCall {
 // An observation is the tracing of one step.
 type observation struct {
 	processors *processors
-	cell       *cell
+	jail       *jail
 	step       tracer.Step
 	traced     sync.WaitGroup
 	wanted     bool // the report
@@ -151,7 +151,7 @@ type observation struct {
 	err        error
 }
 
-func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *tracerWaits) *observation {
+func (s *supervisor) observe(c *jail, r *request, log *lookups.Log, waits *tracerWaits) *observation {
 	pidfd := c.pidfd
 	end := func() { kill(pidfd) }
 	step := tracer.Step{View: r.view(), MemoryBytes: r.toldMemory(s.Limits), Quiet: !r.Observed, Apart: r.Apart, End: end}
@@ -167,13 +167,13 @@ func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *trace
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
 	}
 	return &observation{
-		processors: &s.processors, cell: c, step: step, wanted: r.Observed, senders: r.HoldsSenders && s.canListen,
+		processors: &s.processors, jail: c, step: step, wanted: r.Observed, senders: r.HoldsSenders && s.canListen,
 	}
 }
 
 // trace serves the step's listener.
 func (o *observation) trace(listener int) {
-	if o.step.System, o.err = o.cell.system(); o.err != nil {
+	if o.step.System, o.err = o.jail.system(); o.err != nil {
 		defer closeDescriptors(listener)
 		o.step.End()
 		return

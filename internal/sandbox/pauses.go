@@ -59,17 +59,17 @@ func (p pauseCounter) count() (count int64, known bool) {
 	}
 }
 
-// A cellSleeper is the sleeper of a cell's cgroup. It has its own copy of the supervisor's memory,
+// A jailSleeper is the sleeper of a jail's cgroup. It has its own copy of the supervisor's memory,
 // since a kill for the step's memory takes every process that shares any with one in the cgroup.
-type cellSleeper struct {
+type jailSleeper struct {
 	pid    int // zero if there is none
 	pauses pauseCounter
 }
 
-func startSleeper(g cgroup) (cellSleeper, error) {
+func startSleeper(g cgroup) (jailSleeper, error) {
 	dir, err := unix.Open(string(g), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return cellSleeper{}, os.NewSyscallError("open a cell's cgroup", err)
+		return jailSleeper{}, os.NewSyscallError("open a jail's cgroup", err)
 	}
 	defer closeDescriptors(dir)
 	p := newPlan(unix.CLONE_INTO_CGROUP | unix.CLONE_CLEAR_SIGHAND)
@@ -79,13 +79,13 @@ func startSleeper(g cgroup) (cellSleeper, error) {
 		newCall("", unix.SYS_CLOSE_RANGE, 0, uintptr(^uint32(0))), newCall("", unix.SYS_PPOLL))
 	pid := clone(&p.clone, p.process, runMain)
 	if pid < 0 {
-		return cellSleeper{}, fmt.Errorf("start a process in a cell's cgroup: %w", unix.Errno(-pid))
+		return jailSleeper{}, fmt.Errorf("start a process in a jail's cgroup: %w", unix.Errno(-pid))
 	}
 	status, err := unix.Open(fmt.Sprint("/proc/", pid, "/status"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	return cellSleeper{pid, pauseCounter(status)}, os.NewSyscallError("watch a cell for pauses", err)
+	return jailSleeper{pid, pauseCounter(status)}, os.NewSyscallError("watch a jail for pauses", err)
 }
 
-func (s *cellSleeper) end() {
+func (s *jailSleeper) end() {
 	if s.pid == 0 {
 		return
 	}
@@ -97,14 +97,14 @@ func (s *cellSleeper) end() {
 	s.pid = 0
 }
 
-// A pauseReading counts those of the cgroups that hold a cell's processes.
+// A pauseReading counts those of the cgroups that hold a jail's processes.
 type pauseReading struct {
 	count int64
 	known bool
 	at    time.Time
 }
 
-func (s *supervisor) readPauses(c *cell) pauseReading {
+func (s *supervisor) readPauses(c *jail) pauseReading {
 	count, known := s.pauses.count()
 	if known && c.cgroup != "" {
 		var own int64
@@ -115,7 +115,7 @@ func (s *supervisor) readPauses(c *cell) pauseReading {
 }
 
 // watchPauses is for the start of a step. The last one's reading serves if it is recent: an old one misses nothing.
-func (s *supervisor) watchPauses(c *cell) (paused func() bool) {
+func (s *supervisor) watchPauses(c *jail) (paused func() bool) {
 	const recent = 20 * time.Millisecond
 	if time.Since(c.pauses.at) > recent {
 		c.pauses = s.readPauses(c)

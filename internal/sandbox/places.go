@@ -80,7 +80,7 @@ func (p *plan) buildScene(r *request, guarded bool) error {
 	return nil
 }
 
-// source returns where the supervisor has what a step sees at name. Only the cell has stepRoot.
+// source returns where the supervisor has what a step sees at name. Only the jail has stepRoot.
 func (s scene) source(name string) string {
 	if holds("/dev", name) {
 		return name

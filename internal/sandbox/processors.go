@@ -5,9 +5,9 @@ import (
 	"sync"
 )
 
-// A cell needs a sixteenth of one of the supervisor's processors. A tracer needs one for itself and one for a shield,
+// A jail needs a sixteenth of one of the supervisor's processors. A tracer needs one for itself and one for a shield,
 // since one that had to win it back from the runtime after each wait would hold its step up.
-const cellShare, wholeShare, tracerShare = 1, 16, 2 * 16
+const jailShare, wholeShare, tracerShare = 1, 16, 2 * 16
 
 // processors raises GOMAXPROCS from 1 only at need, since threads that have little to do mostly wake each other.
 type processors struct {

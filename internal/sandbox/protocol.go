@@ -3,12 +3,12 @@ package sandbox
 // Builder and supervisor are one binary, so what passes between them has no version.
 //
 // On the control socket the builder sends its settings, and gets a reply with the shelf and the FUSE connection.
-// From then on it sends one new socket for each cell. On that the supervisor replies with the cell's descriptors.
+// From then on it sends one new socket for each jail. On that the supervisor replies with the jail's descriptors.
 // Each request, which comes with the step's output, then gets a reply when the step has ended. Unless that is Ready,
-// another follows when the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's
+// another follows when the jail is as new. If it will not be, the supervisor closes the socket instead, once the step's
 // mounts are gone. The builder stops a step by killing its init. To have the step asked to end, it shuts down its
 // side of the socket.
-// A volume may come with a cell's socket, to take the place of its tmpfs, and its FUSE mount then follows the output.
+// A volume may come with a jail's socket, to take the place of its tmpfs, and its FUSE mount then follows the output.
 // Three descriptors on the control socket are a ping, which the supervisor answers by closing them.
 // See readahead.go for one more kind of socket.
 
@@ -30,26 +30,26 @@ import (
 type settings struct {
 	Config
 	Kernel    bpf.Layout // if guarded
-	Sleeps    ebpf.MapID // likewise: see intruders.Peephole
+	Sleeps    ebpf.MapID // likewise: see intruders.SleepProbe
 	CgroupDir string
 	RealTime  bool // the supervisor may be raised to that at any time
 }
 
-// A request has its paths as a cell's init sees them.
+// A request has its paths as a jail's init sees them.
 type request struct {
-	Lower, Root                 string
-	Places                      []Place
-	Dir                         string
-	Argv, Env                   []string
-	Nice                        int
-	Upper                       uint64 // if it binds one: a number that no other of the cell has had
-	SetAside                    int64
-	Expendable, Unrecorded      bool
-	Observed, Hindered, Console bool
-	ObserveRoot, Redirects      bool
-	HoldsSenders, Untold, Apart bool
-	Lowered, LastResort         bool
-	OnDisk                      bool // the Space is a volume, and holds /tmp too
+	Lower, Root                     string
+	Places                          []Place
+	Dir                             string
+	Argv, Env                       []string
+	Nice                            int
+	Upper                           uint64 // if it binds one: a number that no other of the jail has had
+	SetAside                        int64
+	Expendable, Unrecorded          bool
+	Observed, Hindered, Console     bool
+	ObserveRoot, Redirects          bool
+	HoldsSenders, HidesLimit, Apart bool
+	Lowered, LastResort             bool
+	OnDisk                          bool // the Space is a volume, and holds /tmp too
 }
 
 func (r *request) limits(usual Limits) Limits {
@@ -57,7 +57,7 @@ func (r *request) limits(usual Limits) Limits {
 	return usual
 }
 
-// binds reports whether /build is just the cell's Upper. It then stays mounted for the next such step.
+// binds reports whether /build is just the jail's Upper. It then stays mounted for the next such step.
 func (r *request) binds() bool { return r.Lower == "" && !r.OnDisk }
 
 // isTimed reports whether the kernel's count of the step's sleeps bounds its waits for files. One that is traced can
@@ -77,14 +77,14 @@ func (r *request) top() string {
 type reply struct {
 	Exit      Exit
 	Stopped   bool           // its init was killed
-	Ready     bool           // the cell is as new
+	Ready     bool           // the jail is as new
 	Hindered  bool           // see ErrHindered
 	NotOwn    tracer.Signals // those that the step is known not to have caused
 	Toll      tracer.Toll    // by the census
 	Victims   tracer.Toll    // if that is not empty, the most processes that its calls can have ended
 	Fault     *fault
 	Observed  *tracer.Report // if the step was observed, and got so far
-	Namespace uint32         // of the process ids of the new supervisor or cell
+	Namespace uint32         // of the process ids of the new supervisor or jail
 	Waits     runWaits
 }
 
@@ -111,7 +111,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Untold: spec.Untold, Apart: spec.Apart,
+		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, HidesLimit: spec.HidesLimit, Apart: spec.Apart,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 		Unrecorded: spec.Unrecorded, Lowered: spec.Lowered, LastResort: spec.LastResort,
 	}

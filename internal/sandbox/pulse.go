@@ -16,7 +16,8 @@ import (
 const lateForViews, lateForVolume = 25 * time.Millisecond, 500 * time.Millisecond
 
 // A pulse tells whether a FUSE server keeps up, by asking for statfs. The kernel never caches that, and both servers
-// answer it only after the reads and writes that they have begun. But for outsideLulls, only a vigil's rounds use it.
+// answer it only after the reads and writes that they have begun. Apart from outsideLulls, its methods are called only
+// in a stallDetector's rounds.
 type pulse struct {
 	mount *os.File
 	late  time.Duration

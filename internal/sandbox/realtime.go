@@ -85,7 +85,7 @@ func (s *Sandbox) serveInRealTime(space *Space) (end func()) {
 	return func() { count(-1) }
 }
 
-// leaveRealTime is for a cell's init, which may be started meanwhile. Its steps would inherit its policy.
+// leaveRealTime is for a jail's init, which may be started meanwhile. Its steps would inherit its policy.
 func (p *plan) leaveRealTime() systemCall {
 	return newCall("take the ordinary priority", unix.SYS_SCHED_SETSCHEDULER,
 		0, uintptr(ordinary.kind), pin(p, new(ordinary.priority)))

@@ -40,9 +40,9 @@ func TestOnlyTheServersOfARunHaveRealTimePriorityAndOnlyMeanwhile(t *testing.T) 
 				t.Errorf("%d threads of a server were raised, and %d were not", raised, others)
 			}
 		}
-		inNewCell := f.disk().spec("perl", "-e", tellPolicy)
-		inNewCell.ServedInRealTime = true
-		f.expect(inNewCell, fmt.Sprint(ordinary.kind))
+		inNewJail := f.disk().spec("perl", "-e", tellPolicy)
+		inNewJail.ServedInRealTime = true
+		f.expect(inNewJail, fmt.Sprint(ordinary.kind))
 		if _, others := policiesOf(t, f.supervisor.Pid); others > 0 {
 			t.Error("the end of another run lowered the supervisor")
 		}

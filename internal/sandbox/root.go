@@ -16,10 +16,10 @@ import (
 
 // The supervisor's root holds only these, and the /dev and /proc of its own.
 const (
-	stepRoot   = "/step"    // in a cell, what its step sees as /
+	stepRoot   = "/step"    // in a jail, what its step sees as /
 	sceneRoot  = "/scene"   // the same for a step with places
-	spaceDir   = "/space"   // in a cell, its tmpfs
-	queuesDir  = "/queues"  // in a cell, its POSIX message queues
+	spaceDir   = "/space"   // in a jail, its tmpfs
+	queuesDir  = "/queues"  // in a jail, its POSIX message queues
 	servedDir  = "/served"  // the FUSE mount
 	shelfDir   = "/shelf"   // see Sandbox.Shelf
 	systemDir  = "/system"  // Config.System, as a root
@@ -125,7 +125,7 @@ func cover(root, path string) error {
 }
 
 func pivot(root string) error {
-	// The kernel lets cells mount a proc only while a whole one is in view.
+	// The kernel lets jails mount a proc only while a whole one is in view.
 	if err := unix.Mount("proc", root+"/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mount /proc: %w", err)
 	}

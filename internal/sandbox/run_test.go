@@ -139,9 +139,9 @@ func TestADeadSupervisorIsToldOf(t *testing.T) {
 	}
 }
 
-func TestAnIdleCellThatWasKilledCostsNoRun(t *testing.T) {
+func TestAnIdleJailThatWasKilledCostsNoRun(t *testing.T) {
 	f := start(t, Config{})
-	f.diskOnly = false // a cell on a volume is never idle
+	f.diskOnly = false // a jail on a volume is never idle
 	f.inTurn(f.spec("true"))
 	l := f.idle[len(f.idle)-1]
 	must(t, unix.PidfdSendSignal(descriptorOf(l.init), unix.SIGKILL, nil, 0))

@@ -10,11 +10,11 @@
 //
 //	builder         Sandbox.Run              sandbox.go, space.go, connection.go
 //	└─ supervisor   one, and their tracer    supervisor.go, root.go, attempt.go, observe.go
-//	   └─ init      one a cell, its PID 1    cells.go, script.go, init.go
+//	   └─ init      one a jail, its PID 1    jails.go, script.go, init.go
 //	      └─ step
 //
 // The supervisor is this program again, started once. It pays for all that is slow: the user namespace, the mounts
-// and the cells, each of which serves one step after another. The builder mounts nothing, and reaches a tmpfs only
+// and the jails, each of which serves one step after another. The builder mounts nothing, and reaches a tmpfs only
 // by its descriptor. So no mount has a path on the machine, and none outlives the builder.
 package sandbox
 
@@ -60,18 +60,18 @@ type Sandbox struct {
 	shelf, fuse *os.File
 	namespace   uint32 // the supervisor's, of process ids
 
-	vigil      vigil
-	closed     context.Context
-	markClosed context.CancelFunc
-	mutex      sync.Mutex
-	idle       []*line // the last to be used comes last
+	stallDetector stallDetector
+	closed        context.Context
+	markClosed    context.CancelFunc
+	mutex         sync.Mutex
+	idle          []*line // the last to be used comes last
 }
 
 // Start returns a Sandbox that has proved that it can run a step. It does not look into the FUSE mount.
 func Start(config Config) (*Sandbox, error) {
 	s := &Sandbox{ended: make(chan struct{})}
 	s.closed, s.markClosed = context.WithCancel(context.Background())
-	s.vigil.stops = countStops()
+	s.stallDetector.stops = countStops()
 	if err := s.configure(config); err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func (s *Sandbox) configure(config Config) (err error) {
 
 // rehearse goes through all of a run, up to a program that does not exist.
 func (s *Sandbox) rehearse() (err error) {
-	empty := Dir{Shelf: true, Name: "empty"} // no cell keeps it, since one whose step did not start is spent
+	empty := Dir{Shelf: true, Name: "empty"} // no jail keeps it, since one whose step did not start is spent
 	if err := os.Mkdir(s.Shelf()+"/"+empty.Name, 0o755); err != nil {
 		return err
 	}
@@ -212,12 +212,12 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	}
 }
 
-// call runs a step in its cell, and fills in its Waits.
+// call runs a step in its jail, and fills in its Waits.
 func (s *Sandbox) call(ctx, timely context.Context, r *request, spec Spec) (reply, error) {
 	if spec.Waits == nil {
 		spec.Waits = new(waits.Tally)
 	}
-	watch := s.vigil.join(nil)
+	watch := s.stallDetector.join(nil)
 	defer watch.leave()
 	var forLog waits.Tally
 	var found intruders.Findings
@@ -257,7 +257,7 @@ func (s *Sandbox) count(l *line, found *intruders.Findings, call func() (reply, 
 	if exit := &r.Exit; exit.Ending == Exited || exit.Ending == Signalled {
 		exit.Intruder, exit.Paused = found.Signal, exit.Paused || found.Held
 	}
-	r.Exit.Misled = found.Misled // which may be why it passed its limit
+	r.Exit.SysinfoFailed = found.SysinfoFailed // which may be why it passed its limit
 	return r, errors.Join(err, countErr)
 }
 
@@ -317,7 +317,7 @@ func (s *Sandbox) Close() error {
 	<-s.ended
 	release(s.shelf)
 	if s.config.Cgroup {
-		sweepCgroups(cellCgroups(s.config.CgroupDir, s.namespace))
+		sweepCgroups(jailCgroups(s.config.CgroupDir, s.namespace))
 	}
 	return nil
 }

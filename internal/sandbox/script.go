@@ -18,7 +18,7 @@ type plan struct {
 	gauged int            // the words of its gauges that are in use
 }
 
-// planInit plans a cell's init, which talks to the supervisor over socket, and mounts the tmpfs files.
+// planInit plans a jail's init, which talks to the supervisor over socket, and mounts the tmpfs files.
 func planInit(config settings, socket, files int) *plan {
 	p, limits := newPlan(unix.CLONE_NEWPID|unix.CLONE_PIDFD|unix.CLONE_CLEAR_SIGHAND), config.Limits
 	if config.RealTime {
@@ -28,7 +28,7 @@ func planInit(config settings, socket, files int) *plan {
 	newIPC := newCall("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
 	p.add(
 		newCall("create namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWNS), newIPC,
-		newCall("mount the cell's tmpfs", unix.SYS_MOVE_MOUNT,
+		newCall("mount the jail's tmpfs", unix.SYS_MOVE_MOUNT,
 			uintptr(files), p.text(""), 0, p.text(spaceDir), unix.MOVE_MOUNT_F_EMPTY_PATH),
 		newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(socket), socketFD), closeOthers,
 		newCall("keep news of children", unix.SYS_RT_SIGPROCMASK, unix.SIG_BLOCK, pin(p, new(uint64(childSignal))), 0, 8),
@@ -54,7 +54,7 @@ func planInit(config settings, socket, files int) *plan {
 	return p
 }
 
-// planGauges plans how init tells that a cell is as new. After a packet, a port can stay taken though no process is
+// planGauges plans how init tells that a jail is as new. After a packet, a port can stay taken though no process is
 // left. A new IPC namespace for each step would take several locks of the whole machine. So init chooses the next id of
 // each kind of object, a choice that the first such object uses up, even if the step removes it again.
 func (p *plan) planGauges(newIPC systemCall) {
@@ -98,7 +98,7 @@ func (p *plan) gauge(words int, number, subject uintptr) systemCall {
 	at := p.gauged
 	p.gauged += words
 	fill := func(g *gauges) systemCall {
-		return newCall("examine a cell", number, subject, pin(p, &g.texts[at:p.gauged][0]), uintptr(8*words))
+		return newCall("examine a jail", number, subject, pin(p, &g.texts[at:p.gauged][0]), uintptr(8*words))
 	}
 	p.count = append(p.count, fill(&p.gauges[0]))
 	return fill(&p.gauges[1])
@@ -118,7 +118,7 @@ func (p *plan) planTmp() {
 }
 
 // planTurn plans a step's main process, and what init does around that. The plan must be unpinned even after an error.
-func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, t turn, err error) {
+func (s *supervisor) planTurn(c *jail, r *request, filter stepFilter) (p *plan, t turn, err error) {
 	p = newPlan(unix.CLONE_VFORK)
 	t.main = p.process
 	if c.root != r.Root {
@@ -156,14 +156,14 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 	if r.Apart {
 		p.spareProcessor(c.pid)
 	}
-	if filter.witnessed {
-		t.witness, filter = p.planWitness(c, filter), stepFilter{}
+	if filter.hasSentinel {
+		t.sentinel, filter = p.planSentinel(c, filter), stepFilter{}
 	}
 	p.planMain(r, filter, s.Guarded)
 	return p, t, err
 }
 
-// planMain plans the way from a cell's init to a step's program.
+// planMain plans the way from a jail's init to a step's program.
 func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 	if guarded {
 		p.add(p.open(usersPath, unix.O_RDONLY))

@@ -11,14 +11,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
 
-// cellLife is how long an unused cell is kept.
-const cellLife = 5 * time.Minute
+// jailLife is how long an unused jail is kept. That outlasts the pause between two rebuilds, and bounds the memory of
+// its stash.
+const jailLife = 5 * time.Minute
 
 // The directories of a Space.
 const upperName, workName, tmpName = "/upper", "/work", "/tmp"
 
 // A Space holds the files of one run, which have no path on the machine.
-// It is the tmpfs of a cell, or else a volume, and has that to itself.
+// It is the tmpfs of a jail, or else a volume, and has that to itself.
 type Space struct {
 	sandbox *Sandbox
 	line    *line
@@ -46,7 +47,7 @@ func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
 	return s.NewSpaceBy(nil)
 }
 
-// NewSpaceBy is NewPlainSpace in memory, in the idle cell whose Attic has the label that ranks highest.
+// NewSpaceBy is NewPlainSpace in memory, in the idle jail whose Stash has the label that ranks highest.
 func (s *Sandbox) NewSpaceBy(rank func(label any) int) (*Space, error) { return s.inMemory(true, rank) }
 
 func (s *Sandbox) inMemory(plain bool, rank func(label any) int) (*Space, error) {
@@ -112,9 +113,9 @@ func (s *Space) mkdir(name string, mode os.FileMode) error {
 // What is there at the start is in /build too, and is not the step's doing. It gives /build its own mode and times.
 func (s *Space) Upper() string { return s.dir + upperName }
 
-// Attic returns a free path beside Upper, which no step can reach, and a label that is nil at first.
-// What the caller puts in either stays with the cell.
-func (s *Space) Attic() (path string, label *any) { return s.dir + "/attic", &s.line.label }
+// Stash returns a free path beside Upper, which no step can reach, and a label that is nil at first.
+// What the caller puts in either stays with the jail.
+func (s *Space) Stash() (path string, label *any) { return s.dir + "/stash", &s.line.label }
 
 // OnDisk may be true unasked, before Linux 6.6.
 func (s *Space) OnDisk() bool { return s.volume != nil }
@@ -179,8 +180,8 @@ func attributesOf(dir string) [5]any {
 	return [5]any{nil, flags, flagsErr, names, namesErr}
 }
 
-// takeIdle prefers a cell whose last run was as plain as the next, since a change takes an unmount, which waits for
-// every processor. Then it goes by rank, and then takes the cell that was used last, so that a surplus expires.
+// takeIdle prefers a jail whose last run was as plain as the next, since a change takes an unmount, which waits for
+// every processor. Then it goes by rank, and then takes the jail that was used last, so that a surplus expires.
 func (s *Sandbox) takeIdle(plain bool, rank func(label any) int) *line {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -212,7 +213,7 @@ func (s *Sandbox) addIdle(l *line) {
 		return
 	}
 	s.idle = append(s.idle, l)
-	l.expiry = time.AfterFunc(cellLife, func() {
+	l.expiry = time.AfterFunc(jailLife, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if at := slices.Index(s.idle, l); at >= 0 {

@@ -114,7 +114,7 @@ type Spec struct {
 	// Redirects lets a guarded step rename the directories of Lower. Whoever reads Upper must then heed Redirect.
 	Redirects bool
 	// Root is the step's /, read-only, but for /build, /dev, /proc and /tmp. None means Config.System with FixedFiles.
-	// A cell keeps it mounted for the next step, so it must never change, nor its name come to mean another tree.
+	// A jail keeps it mounted for the next step, so it must never change, nor its name come to mean another tree.
 	Root Dir
 
 	// Places, if there are any, show top-level directories of the tree at other paths, and /build not at all.
@@ -130,8 +130,8 @@ type Spec struct {
 	OwnSignals *tracer.Signals
 	// Hindered is for a step that gave ErrHindered.
 	Hindered bool
-	// Untold lets sysinfo tell the machine's memory, whatever the run's limit.
-	Untold bool
+	// HidesLimit lets sysinfo tell the machine's memory, whatever the run's limit.
+	HidesLimit bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
 	SetAside int64
 	// Expendable runs end before any other when Limits.TotalMemoryBytes is passed.
@@ -231,8 +231,8 @@ type Exit struct {
 	Woken bool
 	// Rewrote says that it was observed to change a file of a Lower on the shelf in place.
 	Rewrote bool
-	// Misled says that a signal made a held sysinfo fail. Unguarded, the call may have been repeated instead.
-	Misled bool
+	// SysinfoFailed says that a signal made a held sysinfo fail. Unguarded, the call may have been repeated instead.
+	SysinfoFailed bool
 	// Unheld says that it ran on disk and none of its calls was held, so only its log can tell of ErrUnreservable.
 	Unheld bool
 }

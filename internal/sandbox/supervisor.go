@@ -44,20 +44,20 @@ func Main() {
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
 	settings
-	live       []liveMount // in order. There are none with FUSE
-	canListen  bool
-	crowd      crowd
-	machine    machineUse
-	processors processors
-	log        *lookups.Log // nil unless guarded
-	peephole   intruders.Peephole
-	ownPeak    atomic.Int64 // of memory, when it was last read
-	pauses     pauseCounter
-	views      *pulse
-	swarms     swarms
+	live        []liveMount // in order. There are none with FUSE
+	canListen   bool
+	stepsMemory stepsMemory
+	machine     machineUse
+	processors  processors
+	log         *lookups.Log // nil unless guarded
+	sleepProbe  intruders.SleepProbe
+	ownPeak     atomic.Int64 // of memory, when it was last read
+	pauses      pauseCounter
+	views       *pulse
+	swarms      swarms
 
 	// These are apart, since one kind of look may be slow.
-	vigil, tracers vigil
+	stallDetector, tracers stallDetector
 }
 
 func supervise() error {
@@ -66,7 +66,7 @@ func supervise() error {
 	if err != nil {
 		return err
 	}
-	s := &supervisor{crowd: crowd{steps: map[*watchdog]int64{}}}
+	s := &supervisor{stepsMemory: stepsMemory{steps: map[*watchdog]int64{}}}
 	if _, err := control.receive(&s.settings); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func supervise() error {
 	// With the builder's copy of the FUSE connection the only one, its death ends every wait for it.
 	err = control.send(reply{Namespace: namespaceOf("self", "pid")}, files...)
 	closeDescriptors(files...)
-	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one cell fails
+	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one jail fails
 		var mark byte
 		if files, err = control.receive(&mark); len(files) == 1 && mark == readAheadMark {
 			go s.readAhead(files[0])
@@ -105,7 +105,7 @@ func (s *supervisor) isolate() (files []int, err error) {
 	}
 	if s.Guarded {
 		s.log = lookups.New(s.Kernel, namespaceOf("self", "pid"), tracer.Logged())
-		s.peephole = intruders.OpenPeephole(s.Sleeps)
+		s.sleepProbe = intruders.OpenSleepProbe(s.Sleeps)
 	}
 	if files, err = s.enterRoot(); err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (s *supervisor) isolate() (files []int, err error) {
 		return nil, err
 	}
 	s.views = &pulse{mount: served, late: lateForViews}
-	s.vigil.afterLooks = s.views.ask
+	s.stallDetector.afterLooks = s.views.ask
 	if s.pauses, err = newPauseCounter(); err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func TestARootIsReadOnlyAndHasTheStepsOwnDirectories(t *testing.T) {
 	f.expect(placed, "Ax")
 }
 
-func TestACellChangesItsRoot(t *testing.T) {
+func TestAJailChangesItsRoot(t *testing.T) {
 	f := served(t)
 	const look = "wc -l </proc/self/mountinfo; ls /; ls -A /tmp; touch /tmp/left"
 	seen := map[Dir]string{}

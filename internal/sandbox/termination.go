@@ -7,10 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lastWords is how long a step that has timed out may go on after its SIGTERM.
+// lastWords is how long a step that has timed out may go on after its SIGTERM, so that a test runner can
+// write its report.
 const lastWords = 5 * time.Second
 
-// terminate has the supervisor ask the step to end, which spends its cell.
+// terminate has the supervisor ask the step to end, which spends its jail.
 func (l *line) terminate() {
 	l.stopped.Store(true)
 	l.hangUp()

@@ -14,8 +14,8 @@ import (
 // A call leaves no sign if its process is killed meanwhile, until the number of the next is one too high.
 // So a gap is cleared only by a later call.
 type tracerWaits struct {
-	activity  tracer.Activity
-	witnessed bool // so a later call is sure to come
+	activity    tracer.Activity
+	hasSentinel bool // so a later call is sure to come
 
 	mutex     sync.Mutex
 	watch     *watch
@@ -25,8 +25,8 @@ type tracerWaits struct {
 	waited    waits.Tally
 }
 
-func (s *supervisor) watchTracer(witnessed bool) *tracerWaits {
-	w := &tracerWaits{witnessed: witnessed}
+func (s *supervisor) watchTracer(hasSentinel bool) *tracerWaits {
+	w := &tracerWaits{hasSentinel: hasSentinel}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.watch = s.tracers.join(w.look)
@@ -69,7 +69,7 @@ func anyAwaitsShield() bool {
 func (w *tracerWaits) soFar() []waits.Span {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.witnessed {
+	if w.hasSentinel {
 		return w.waited.Spans()
 	}
 	return append(w.waited.Spans(), w.uncleared...)

@@ -20,22 +20,24 @@ const (
 	watchInterval = 100 * time.Millisecond
 	// restFactor holds each kind of look to this fraction of one core, however large the step.
 	restFactor = 200
-	countRest  = time.Second
-	maxRest    = 2 * time.Second
+	// A step that is far from its limits has its files counted every countRest, and its processes every maxRest.
+	// So that is how late it can be caught if it grows while other steps shrink.
+	countRest = time.Second
+	maxRest   = 2 * time.Second
 )
 
 // A watchdog bounds one step from outside. It measures what no cgroup bounds for it.
 type watchdog struct {
 	limits        Limits
 	machine       *machineUse
-	crowd         *crowd
+	stepsMemory   *stepsMemory
 	setAside      int64
 	expendable    bool
 	peak, files   int64 // of memory: the most at any look, and what its files took at the last
 	init          int
 	cgroup        cgroup
 	root          string
-	space         *os.File // the cell's tmpfs or volume
+	space         *os.File // the jail's tmpfs or volume
 	tmp           []string // where else it can keep files in memory
 	onDisk        bool
 	given         int64 // the room that its Space took at the start, which is not its doing
@@ -44,10 +46,10 @@ type watchdog struct {
 	least         usage // by the machine, since then
 }
 
-func (s *supervisor) newWatchdog(c *cell, r *request) *watchdog {
+func (s *supervisor) newWatchdog(c *jail, r *request) *watchdog {
 	root, began := c.proc("root")+stepRoot, look{last: time.Now()}
 	w := &watchdog{
-		limits: r.limits(s.Limits), machine: &s.machine, crowd: &s.crowd, setAside: r.SetAside,
+		limits: r.limits(s.Limits), machine: &s.machine, stepsMemory: &s.stepsMemory, setAside: r.SetAside,
 		init: c.pid, cgroup: c.cgroup, root: root, space: c.files, tmp: []string{root + "/tmp"}, onDisk: r.OnDisk,
 		counts: began, tasks: began, least: s.machine.sample(), expendable: r.Expendable,
 	}
@@ -125,7 +127,7 @@ func (w *watchdog) inspect() (Exit, bool) {
 		near := now.memory == 0 || now.threads == 0 || // the machine does not tell
 			2*memory >= limits.MemoryBytes || 2*threads >= int64(limits.Processes)
 		bounded := w.cgroup != "" || limits.cover(now)
-		near = near && !bounded || w.crowd.passes(limits, now.memory-w.least.memory)
+		near = near && !bounded || w.stepsMemory.passes(limits, now.memory-w.least.memory)
 		// Past its limit a step must be seen before the kernel refuses it a fork, however costly the look.
 		if threads > int64(limits.Processes) && !bounded || w.tasks.isDue(near, maxRest) {
 			w.least.memory, w.least.threads = now.memory, now.threads
@@ -249,7 +251,7 @@ func (w *watchdog) inspectTasks() Exit {
 	files := w.files + memfdBytes(dirs) + segmentBytes(w.init)
 	// Shared memory may be those same files, mapped.
 	most := private + max(shared, files)
-	if most < w.limits.MemoryBytes && !w.crowd.passes(w.limits, most-w.used.memory) {
+	if most < w.limits.MemoryBytes && !w.stepsMemory.passes(w.limits, most-w.used.memory) {
 		return w.holds(most)
 	}
 	// Resident sizes count a page once for each fork that shares it. The exact figure is slower.
@@ -265,10 +267,10 @@ func (w *watchdog) inspectTasks() Exit {
 // holds takes the memory that a look has found.
 func (w *watchdog) holds(memory int64) Exit {
 	w.used.memory, w.peak = memory, max(w.peak, memory)
-	switch w.crowd.note(w, memory); {
+	switch w.stepsMemory.note(w, memory); {
 	case memory >= w.limits.MemoryBytes:
 		return w.passedMemory()
-	case w.crowd.mustYield(w):
+	case w.stepsMemory.mustYield(w):
 		return outOfMemory("memory, since the builder's steps may hold only %d MiB together", w.limits.TotalMemoryBytes)
 	}
 	return Exit{}

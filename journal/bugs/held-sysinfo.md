@@ -8,7 +8,7 @@
 
 **Fix.** A BPF program at the tracepoint `signal_deliver` notes just that case, and the step runs again. After two such runs the call is not held, and tells the machine's memory.
 
-An unguarded builder has no BPF. But the kernel numbers a filter's calls, so an interrupted one leaves a gap. A thread of the cell's init installs the filter, and makes a held call before the step and one after it (`sandbox/witness.go`). In an observed step, the shield repeats the call instead. As for all held calls there, that leaves out the handlers of requests to end, such as SIGTERM.
+An unguarded builder has no BPF. But the kernel numbers a filter's calls, so an interrupted one leaves a gap. A thread of the cell's init installs the filter, and makes a held call before the step and one after it (`sandbox/sentinel.go`). In an observed step, the shield repeats the call instead. As for all held calls there, that leaves out the handlers of requests to end, such as SIGTERM.
 
 **Tests.** `TestNoRunCountsWhoseQuestionForMemoryWasInterrupted`, `TestASignalDoesNotFailTheQuestionForMemory`, `TestAFailedQuestionForMemoryIsToldOfThoughItIsTheLast` and `TestASignalDoesNotFailAnObservedStepsQuestionForMemory`.
 

@@ -36,7 +36,7 @@ With those fixes a step could still starve its tracer or its builder, and then t
 - The third run after any hold-ups is kept apart too.
 - A run that waited for the tracer is followed by one that is not observed, and so depends on all its inputs.
 - A gap that builder and supervisor share had counted for every step. It is now cleared if the numbers of the kernel's requests show that nobody asked for a file then (`sandbox/pulse.go`).
-- On a loaded machine, a test's sleeping bystander was still void beside a step that did ask. So a gap is also cleared for a step whose threads all slept through it (`sandbox/slumber.go`), as in `TestAStepThatSleepsThroughAGapIsNotHeldUpThoughAnotherAsksForAFile`. That takes a look before the gap, which follows only an earlier delay.
+- On a loaded machine, a test's sleeping bystander was still void beside a step that did ask. So a gap is also cleared for a step whose threads all slept through it (`sandbox/idle.go`), as in `TestAStepThatSleepsThroughAGapIsNotHeldUpThoughAnotherAsksForAFile`. That takes a look before the gap, which follows only an earlier delay.
 
 On three cores, a step with 3,000 threads, or with 300 sessions, now takes two runs. Eight such steps and eight small ones took 20 runs, guarded or not.
 

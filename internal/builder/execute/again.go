@@ -20,10 +20,10 @@ import (
 
 // The reasons for which a builder discards a run, and at once starts another.
 var (
-	errOutgrew = errors.New("the step's files outgrew its memory")
-	errSwarmed = fmt.Errorf("%w, starved beside the busy threads of steps", errHeldUp)
-	errUntold  = errors.New("it passed a limit of memory that it had not been told")
-	errMisled  = errors.New("a signal failed its question for the size of memory, which the builder held")
+	errOutgrew       = errors.New("the step's files outgrew its memory")
+	errSwarmed       = fmt.Errorf("%w, starved beside the busy threads of steps", errHeldUp)
+	errHiddenLimit   = errors.New("it passed a limit of memory that it had not been told")
+	errSysinfoFailed = errors.New("a signal failed its question for the size of memory, which the builder held")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
 	errWoken       = errors.New("observing the step may have cut a transfer short")
 	errTwins       = errors.New("it may have taken two equal files for one, and has a wrapper for that")
@@ -39,9 +39,9 @@ var (
 // The last is also kept apart from its builder.
 const mostHoldUps = 2
 
-// mostMisleadings is how many runs may give errMisled. The next is told the machine's memory, which takes no held call.
-// If that gives errUntold, the last is told its limit under the tracer, whose shields repeat the call.
-const mostMisleadings = 2
+// mostSysinfoFailures is how many runs may give errSysinfoFailed. The next is told the machine's memory, which takes
+// no held call. If that gives errHiddenLimit, the last is told its limit under the tracer, whose shields repeat the call.
+const mostSysinfoFailures = 2
 
 // A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs
 // end.
@@ -50,18 +50,18 @@ type way struct {
 
 	elsewhere bool // it is only compared: see elsewhere.go
 
-	room   room
-	outrun bool // by another program, when it was lowered
-	untold bool // since it waited for the tracer to tell its memory, even with the most room
+	room       room
+	outrun     bool // by another program, when it was lowered
+	hidesLimit bool // since it waited for the tracer to tell its memory, even with the most room
 
-	holdUps     int
-	misleadings int
-	raised      *trees.Tree       // see toRaise
-	suspects    [][]content.Entry // the outputs of the runs that gave errSuspect
-	ownSignals  tracer.Signals    // by the inquest: see suspects.go
-	noTerminal  bool              // by the inquest
-	suspectRan  time.Duration     // the last of suspects
-	twins       *tracer.Report    // of the run that gave errTwins
+	holdUps         int
+	sysinfoFailures int
+	raised          *trees.Tree       // see toRaise
+	suspects        [][]content.Entry // the outputs of the runs that gave errSuspect
+	ownSignals      tracer.Signals    // by the traced rerun: see suspects.go
+	noTerminal      bool              // by the traced rerun
+	suspectRan      time.Duration     // the last of suspects
+	twins           *tracer.Report    // of the run that gave errTwins
 }
 
 // learn takes the outcome of a run, and reports whether another must follow.
@@ -74,17 +74,17 @@ func (w *way) learn(a *Attempt, err error) bool {
 	case errors.Is(err, volume.ErrOverlaid): // among copies it can rename a directory, of which no record would tell
 		w.copied, w.raised, w.unobserved = true, nil, a.workspace != nil
 	case errors.Is(err, views.ErrStalled) && !w.checked:
-		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
+		w.stalled, w.checked = true, !a.hasReadSet // without a read set, only damage makes a read wait
 	case a.wasStarved(err) && a.way.room < a.executor.rooms.most():
 		w.room = a.way.room + 1
 	case errors.Is(err, errHeldUp) && w.holdUps < mostHoldUps:
 		w.holdUps++
 		w.apart, w.outrun = w.holdUps == mostHoldUps, w.outrun || a.stage.Waits.Has(waits.Processor)
 		w.unobserved = w.unobserved || a.workspace != nil && a.stage.Waits.Has(waits.Tracer)
-		w.untold = w.untold || a.exit.Overloaded && a.stage.Waits.Has(waits.Tracer)
-	case errors.Is(err, errMisled) && !w.shielded:
-		w.misleadings++
-	case errors.Is(err, errUntold):
+		w.hidesLimit = w.hidesLimit || a.exit.Overloaded && a.stage.Waits.Has(waits.Tracer)
+	case errors.Is(err, errSysinfoFailed) && !w.shielded:
+		w.sysinfoFailures++
+	case errors.Is(err, errHiddenLimit):
 		w.shielded = true
 	case errors.Is(err, errWoken) && !w.shielded:
 		w.unobserved = true

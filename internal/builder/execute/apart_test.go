@@ -149,7 +149,7 @@ func parentOf(pid int) (parent int) {
 }
 
 func TestAGuardedStepThatAsksForNothingIsNotHeldUpByAGap(t *testing.T) {
-	for name, limits := range map[string]sandbox.Limits{"alone": {}, "with a witness": {MemoryBytes: 500 << 20}} {
+	for name, limits := range map[string]sandbox.Limits{"alone": {}, "with a sentinel": {MemoryBytes: 500 << 20}} {
 		t.Run(name, func(t *testing.T) {
 			isNotHeldUpByAGap(t, limits, `exec perl -MPOSIX -e '
 				sigaction 28, POSIX::SigAction->new(sub { exit 1 }, POSIX::SigSet->new, SA_RESTART);

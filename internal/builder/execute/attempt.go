@@ -27,9 +27,9 @@ import (
 
 // An Attempt is one run of a step. Its fields count once Run has succeeded.
 type Attempt struct {
-	Outputs                []content.Entry
-	Log                    content.Ref // zero if the step printed nothing
-	Reports                content.Ref // as in a step.Entry
+	Outputs                []content.Entry // by their names
+	Log                    content.Ref     // zero if the step printed nothing
+	Reports                content.Ref     // as in a step.Entry
 	Unreproducible         bool
 	Observed               Observed
 	Upload                 *content.Upload
@@ -38,23 +38,23 @@ type Attempt struct {
 	InputFiles, InputBytes int64
 	Sample                 []content.Mount // see warmup.go
 
-	executor  *Executor
-	hooks     Hooks
-	way       way
-	stage     *staging.Stage
-	leaveLine func() // may be nil
-	root      root
-	result    *outputs.Result
-	sample    []*content.Blob
-	rehearsal atomic.Pointer[outputs.Rehearsal]
-	workspace *workspace // nil for an ordinary step
-	action    *action    // nil for the step of a recipe
-	fetchDir  string     // "" for a step of another kind
-	adopting  sync.WaitGroup
-	lapStart  time.Time
-	rerun     bool
-	habitual  bool // it began with only a part of its inputs at hand
-	exit      sandbox.Exit
+	executor   *Executor
+	hooks      Hooks
+	way        way
+	stage      *staging.Stage
+	leaveLine  func() // may be nil
+	root       root
+	result     *outputs.Result
+	sample     []*content.Blob
+	rehearsal  atomic.Pointer[outputs.Rehearsal]
+	workspace  *workspace // nil for an ordinary step
+	action     *action    // nil for the step of a recipe
+	fetchDir   string     // "" for a step of another kind
+	adopting   sync.WaitGroup
+	lapStart   time.Time
+	rerun      bool
+	hasReadSet bool // it began with only a part of its inputs at hand
+	exit       sandbox.Exit
 
 	fewTerminals    bool   // were left on the machine
 	resumeCollector func() // may be nil
@@ -148,7 +148,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	a.Timing.Stage = a.lap()
 
-	if len(task.Sample) > 0 && task.Sample[0].Path != habitName {
+	if len(task.Sample) > 0 && task.Sample[0].Path != readSetName {
 		warming, stop := context.WithCancel(ctx)
 		defer stop()
 		go e.warmUp(warming, task.Sample[0], inputs, task.Usual >= briefRun, a.rehearsal.Store)
@@ -180,7 +180,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		return errWoken
 	} else if twins := a.checkTwins(ctx); twins != nil {
 		return twins
-	} else if a.failedInquest(err) {
+	} else if a.failedTracedRerun(err) {
 		return errSuspect
 	} else if err != nil {
 		a.attachLog(ctx, err, output)
@@ -322,12 +322,12 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 		request.Outputs = append(request.Outputs, output.Path)
 	}
 	if !a.way.stalled {
-		request.Habit = a.executor.habitIn(ctx, task.Sample)
+		request.ReadSet = a.executor.readSetIn(ctx, task.Sample)
 	}
-	a.habitual = request.Habit != ""
+	a.hasReadSet = request.ReadSet != ""
 	a.root.furnish(&request, a.executor.views != nil)
 	if a.stage, err = a.executor.stager.Stage(ctx, request); errors.Is(err, staging.ErrSmallDisk) {
-		err = errors.Join(err, ErrHearsay) // so that it counts only once the other builders have tried
+		err = errors.Join(err, ErrUnconfirmed) // so that it counts only once the other builders have tried
 	}
 	return inputs, err
 }
@@ -339,12 +339,13 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
-	spec.Expendable, spec.Untold = task.Guessed, (a.way.untold || a.way.misleadings >= mostMisleadings) && !a.way.shielded
+	spec.Expendable = task.Guessed
+	spec.HidesLimit = (a.way.hidesLimit || a.way.sysinfoFailures >= mostSysinfoFailures) && !a.way.shielded
 	spec.Apart, spec.LastResort = a.way.apart || a.way.room >= apartRoom, a.way.room == e.rooms.most()
 	spec.ServedInRealTime = spec.Apart && e.rooms.realTime
 	spec.Lowered = a.way.room == loweredRoom && !a.way.outrun
-	if a.way.isInquest() {
-		a.way.furnishInquest(&spec)
+	if a.way.isTracedRerun() {
+		a.way.furnishTracedRerun(&spec)
 	} else if a.way.shielded {
 		spec.OwnSignals = new(tracer.Signals) // only for the tracer that this takes
 	}
@@ -358,9 +359,9 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
 	a.fewTerminals = found.FewTerminals
-	// An inquest counts only if it agrees with an untraced run.
+	// A traced rerun counts only if it agrees with an untraced run.
 	a.exit.Woken = a.exit.Woken && (spec.Observe != nil || a.way.shielded)
-	a.exit.Misled = a.exit.Misled && !spec.Untold
+	a.exit.SysinfoFailed = a.exit.SysinfoFailed && !spec.HidesLimit
 	e.running.Add(-1)
 	if err == nil && e.views == nil {
 		err = a.root.confirm(spec.Observe)
@@ -375,10 +376,10 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return errSwarmed
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew
-	case a.exit.Misled && (e.config.Guarded || !a.exit.Success()): // or else it is only suspect
-		return errMisled
-	case a.exit.OutOfMemory && spec.Untold:
-		return errUntold
+	case a.exit.SysinfoFailed && (e.config.Guarded || !a.exit.Success()): // or else it is only suspect
+		return errSysinfoFailed
+	case a.exit.OutOfMemory && spec.HidesLimit:
+		return errHiddenLimit
 	}
 	verdict := judge(a.exit, output, found, e.sandbox.Limits())
 	if e.config.AnyImage {

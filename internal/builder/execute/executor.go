@@ -35,8 +35,8 @@ var ErrImageChanged = image.ErrChanged
 // sandbox cannot tell whether that was the step's doing, or the kernel's, or a person's.
 var ErrKilled = errors.New("a process of the step was killed")
 
-// ErrHearsay is ErrKilled where only the log tells of a shortage. That is too little to empty a builder for.
-var ErrHearsay = fmt.Errorf("%w, or ran short, by its log", ErrKilled)
+// ErrUnconfirmed is ErrKilled where only the log tells of a shortage. That is too little to empty a builder for.
+var ErrUnconfirmed = fmt.Errorf("%w, or ran short, by its log", ErrKilled)
 
 // A Config describes an Executor.
 type Config struct {

@@ -64,7 +64,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	case exit.Intruder != 0 || exit.Paused || exit.Ending != sandbox.TimedOut && wasKilled(exit, output): // each may be the machine's doing
 		return errors.Join(ownFailure(exit, output), ErrKilled)
 	case exit.Ending != sandbox.TimedOut && (saysFull || couldNotFork(output)):
-		return errors.Join(ownFailure(exit, output), ErrHearsay)
+		return errors.Join(ownFailure(exit, output), ErrUnconfirmed)
 	}
 	return ownFailure(exit, output)
 }

@@ -78,7 +78,7 @@ func TestNoChangeToACopyReachesTheNextStep(t *testing.T) {
 
 func TestACopyThatWasOnlyReadServesAgain(t *testing.T) {
 	if unix.Access("/proc/sys/kernel/ns_last_pid", unix.F_OK) != nil {
-		t.Skip("on this kernel a cell serves one step")
+		t.Skip("on this kernel a jail serves one step")
 	}
 	r, tree := newRig(t, 1<<30), keptTree()
 	numbers := shell("cat tool d/a d/e/c >d/made; stat -c %i tool d/a d/e/c >out", "out")

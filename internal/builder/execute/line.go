@@ -24,7 +24,8 @@ const (
 	largeEntries = 4 << 10
 	// The usual time is only a guess, so neither a place nor the wait for one lasts.
 	longestPlace, longestLineWait = 3 * time.Second, 10 * time.Second
-	lookAgain                     = 25 * time.Millisecond
+	// lookAgain is how often the first in line looks at the machine, and so how long it can miss a calm one.
+	lookAgain = 25 * time.Millisecond
 )
 
 // machineIsBusy reports whether half of the processors have other work at this instant. An average would miss a burst.

@@ -31,9 +31,9 @@ const (
 	sampleInterval = time.Minute
 	// headStart is how long a long generator has the processors to itself, so that sealing does not delay its start.
 	headStart = 100 * time.Millisecond
-	// A sample may end with the generator's views.Habit, under a name that no recipe has.
-	habitName      = step.HabitName
-	mostHabitBytes = 16 << 20
+	// A sample may end with the generator's views.ReadSet, under a name that no recipe has.
+	readSetName      = step.ReadSetName
+	mostReadSetBytes = 16 << 20
 )
 
 type samples struct {
@@ -128,12 +128,12 @@ func (a *Attempt) noteSample(leased []content.Mount) {
 	}
 }
 
-// habitIn returns the habit in a sample. A failure costs only time.
-func (e *Executor) habitIn(ctx context.Context, sample []content.Mount) views.Habit {
+// readSetIn returns the read set in a sample. A failure costs only time.
+func (e *Executor) readSetIn(ctx context.Context, sample []content.Mount) views.ReadSet {
 	for _, file := range sample {
-		if file.Path == habitName && file.Node.Size > 0 && file.Node.Size <= mostHabitBytes {
+		if file.Path == readSetName && file.Node.Size > 0 && file.Node.Size <= mostReadSetBytes {
 			if paths, err := e.blobs.Read(ctx, file.Node.Ref); err == nil {
-				return views.Habit(paths)
+				return views.ReadSet(paths)
 			}
 		}
 	}
@@ -144,7 +144,7 @@ func (e *Executor) habitIn(ctx context.Context, sample []content.Mount) views.Ha
 func (a *Attempt) offerSample() {
 	s, largest := a.executor.samples, a.result.LargestRecipe
 	isLarge := isSampleSize(int64(len(largest.Text)))
-	if !isLarge && !views.MayHaveHabit(a.stage.Lower) || !s.mayOffer() {
+	if !isLarge && !views.MayHaveReadSet(a.stage.Lower) || !s.mayOffer() {
 		return
 	}
 	add := func(name string, data []byte) {
@@ -156,8 +156,8 @@ func (a *Attempt) offerSample() {
 	if isLarge {
 		add(largest.Path, largest.Text)
 	}
-	if habit := a.stage.Habit(); habit != "" {
-		add(habitName, []byte(habit))
+	if readSet := a.stage.ReadSet(); readSet != "" {
+		add(readSetName, []byte(readSet))
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	// The pause between two samples is a part of the time in which a step could use up the room for processes.
 	shortestPause, longestPause = time.Millisecond, 10 * time.Millisecond
 	// calmPause is the longest while there is ample room for processes.
 	calmPause = time.Second

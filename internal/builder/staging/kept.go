@@ -1,9 +1,9 @@
 package staging
 
 // Steps that follow each other mostly share a tool and many headers, and reading a copy costs a third of making and
-// removing one. So a cell keeps the copies of its last step in its attic.
+// removing one. So a jail keeps the copies of its last step in its stash.
 //
-// Invariant: a step has had all that is in an attic. An entry comes down only if that step is known to have left it
+// Invariant: a step has had all that is in a stash. An entry comes down only if that step is known to have left it
 // untouched (untouched.go), or if it has just been found equal to a new copy, in each byte and in all else but its
 // inode number and its times of change and birth. No process of that step is left to change it afterwards.
 
@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// leastKeptBytes spares an attic from inputs that are as quickly written again.
+	// leastKeptBytes spares a stash from inputs that are as quickly written again.
 	leastKeptBytes = 64 << 10
-	// mostKeptBytes bounds an attic, with what its step wrote among the inputs.
+	// mostKeptBytes bounds a stash, with what its step wrote among the inputs.
 	mostKeptBytes = 2 * mostCopiedBytes
 	modelBytes    = 24 << 20
 )
@@ -37,7 +37,7 @@ func newModels() *memo.Table[[]byte] {
 	return memo.New(modelBytes, func(data []byte) int64 { return overhead + int64(len(data)) })
 }
 
-// likeness ranks attics by their labels, which say what they should hold.
+// likeness ranks stashes by their labels, which say what they should hold.
 func likeness(tree *trees.Tree) func(label any) int {
 	return func(label any) int {
 		if kept, ok := label.(copied); ok {
@@ -47,20 +47,20 @@ func likeness(tree *trees.Tree) func(label any) int {
 	}
 }
 
-func (st *Stage) attic() copied {
-	_, label := st.Space.Attic()
+func (st *Stage) stash() copied {
+	_, label := st.Space.Stash()
 	kept, _ := (*label).(copied)
 	kept.tree = cmp.Or(kept.tree, trees.Empty)
 	return kept
 }
 
-// keep moves the inputs to the attic. A failure costs only a new copy.
+// keep moves the inputs to the stash. A failure costs only a new copy.
 func (st *Stage) keep() {
 	inputs := st.kept
 	if st.kept = nil; inputs == nil {
 		return
 	}
-	dir, label := st.Space.Attic()
+	dir, label := st.Space.Stash()
 	discard(dir)
 	*label = nil
 	var space unix.Statfs_t

@@ -32,8 +32,8 @@ func largestFile(tree *trees.Tree) (bytes int64) {
 }
 
 // readAhead also has the kernel learn that the outputs are absent. A failure costs only time.
-func (s *Stager) readAhead(ctx context.Context, view *views.View, habit views.Habit, outputs []string) {
-	view.ReadAhead(habit, func(r views.Reading) bool {
+func (s *Stager) readAhead(ctx context.Context, view *views.View, readSet views.ReadSet, outputs []string) {
+	view.ReadAhead(readSet, func(r views.Reading) bool {
 		r.Names = append(r.Names, outputs...)
 		return len(r.Dirs)+len(r.Files)+len(r.Names) == 0 ||
 			s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, sandbox.Reading(r))

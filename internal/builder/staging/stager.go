@@ -52,12 +52,12 @@ type Stager struct {
 // A Request describes the files of one run.
 type Request struct {
 	Inputs  *trees.Tree
-	Parents []string    // directories to make, each after its own parent
-	Outputs []string    // the paths that the step is expected to make
-	Habit   views.Habit // of steps like this, if it is known
-	Skimmed bool        // the step is of a kind that opens few of its inputs, so only a Habit is read ahead
-	Checked bool        // damaged files are found before the run, and not by its reads
-	Held    bool        // the caller has another Stage of the same trees, and so must not wait for room
+	Parents []string      // directories to make, each after its own parent
+	Outputs []string      // the paths that the step is expected to make
+	ReadSet views.ReadSet // of steps like this, if it is known
+	Skimmed bool          // the step is of a kind that opens few of its inputs, so only a ReadSet is read ahead
+	Checked bool          // damaged files are found before the run, and not by its reads
+	Held    bool          // the caller has another Stage of the same trees, and so must not wait for room
 
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
@@ -96,7 +96,7 @@ type Stage struct {
 
 	lower, root sandbox.Dir
 	held        bool        // see Request
-	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
+	kept        *trees.Tree // if set, the inputs, whose copies go to the stash afterwards
 	mark        *mark       // may be nil
 	views       []*views.View
 	copies      *views.Copies   // after the run, if its overlay told of them
@@ -133,7 +133,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	large := r.Inputs.Weight > mostCopiedEntries || r.Inputs.Bytes > mostCopiedBytes
 	if !s.NoOverlay && !r.Copied && (large || r.Overlay && r.Inputs.Weight > 0) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
-		if st.lower, err = st.show(r.Inputs, r.Habit, s.inputs, serve); err != nil {
+		if st.lower, err = st.show(r.Inputs, r.ReadSet, s.inputs, serve); err != nil {
 			return err
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
@@ -146,8 +146,8 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 			return err
 		}
 	}
-	if view := st.lowerView(); view != nil && (r.Habit != "" || !r.Skimmed && s.isReadWhole(r.Inputs)) {
-		s.readAhead(st.ctx, view, r.Habit, r.Outputs)
+	if view := st.lowerView(); view != nil && (r.ReadSet != "" || !r.Skimmed && s.isReadWhole(r.Inputs)) {
+		s.readAhead(st.ctx, view, r.ReadSet, r.Outputs)
 	}
 	switch {
 	// Its files would have to lie in a plain directory, where other programs could change them.
@@ -165,16 +165,16 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	}
 	w := writer{Stager: s}
 	return w.inTurn(st.ctx, copies, trees.Empty, func(w writer) error {
-		if err := st.takeCell(s.Sandbox); err != nil {
+		if err := st.takeJail(s.Sandbox); err != nil {
 			return err
 		}
 		return cmp.Or(st.copy(w, copies, r.Parents), sandbox.MakeOpaque(st.Upper, deep))
 	})
 }
 
-// takeCell needs a turn, since making a cell takes more than most stagings. A burst of steps would otherwise make all
+// takeJail needs a turn, since making a jail takes more than most stagings. A burst of steps would otherwise make all
 // of theirs at once, which starves the supervisor and keeps urgent steps behind them.
-func (st *Stage) takeCell(box *sandbox.Sandbox) (err error) {
+func (st *Stage) takeJail(box *sandbox.Sandbox) (err error) {
 	switch {
 	case st.Space != nil:
 	case st.lower != sandbox.Dir{}:
@@ -190,7 +190,7 @@ func (st *Stage) takeCell(box *sandbox.Sandbox) (err error) {
 func (st *Stage) copy(w writer, copies *trees.Tree, parents []string) error {
 	old := copied{tree: trees.Empty}
 	if w.uid, w.gid = st.Space.Owner(); st.kept != nil {
-		old = st.attic()
+		old = st.stash()
 	}
 	st.Upper = st.Space.Upper()
 	err := w.write(st.ctx, unix.AT_FDCWD, unix.AT_FDCWD, copied{dir: st.Upper, tree: copies}, old, parents)
@@ -202,7 +202,7 @@ func (st *Stage) copy(w writer, copies *trees.Tree, parents []string) error {
 
 // show takes a tree from the shelf, if there is one.
 func (st *Stage) show(
-	tree *trees.Tree, habit views.Habit, from *shelf, serve func() (*views.View, error),
+	tree *trees.Tree, readSet views.ReadSet, from *shelf, serve func() (*views.View, error),
 ) (sandbox.Dir, error) {
 	if from != nil && st.held {
 		dir, err := from.find(tree)
@@ -219,13 +219,13 @@ func (st *Stage) show(
 		return sandbox.Dir{}, err
 	}
 	st.views, st.releases = append(st.views, view), append(st.releases, view.Release)
-	return sandbox.Dir{Name: view.Name()}, view.Await(habit)
+	return sandbox.Dir{Name: view.Name()}, view.Await(readSet)
 }
 
-// Habit returns what the run has read of its inputs, if that is little.
-func (st *Stage) Habit() views.Habit {
+// ReadSet returns what the run has read of its inputs, if that is little.
+func (st *Stage) ReadSet() views.ReadSet {
 	if view := st.lowerView(); view != nil {
-		return view.Habit()
+		return view.ReadSet()
 	}
 	return ""
 }

@@ -30,7 +30,7 @@ func (s *Server) plan(t *top, tree *trees.Tree) *change {
 	t.tree, t.change = tree, &change{done: make(chan struct{})}
 	if dir := s.inodes[fuse.FUSE_ROOT_ID].children[t.name]; dir != nil {
 		t.change.compare(dir, tree)
-		if dir.demand != nil { // the next step may have other habits
+		if dir.demand != nil { // the next step may look at other files
 			*dir.demand = demand{}
 		}
 	}

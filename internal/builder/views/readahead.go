@@ -15,8 +15,8 @@ import (
 )
 
 // The kernel is trusted for so long to keep what has been read ahead. After that it is read again, which costs little
-// unless the kernel has dropped it. The files of a habit last longer, since every run uses them.
-const cacheLife, habitCacheLife = time.Minute, 10 * time.Minute
+// unless the kernel has dropped it. The files of a read set last longer, since every run uses them.
+const cacheLife, readSetCacheLife = time.Minute, 10 * time.Minute
 
 // A Reading is what the kernel may lack of a view. The view's own directory has the path ".".
 type Reading struct {
@@ -25,13 +25,14 @@ type Reading struct {
 	Names []string // to look up
 }
 
-// ReadAhead follows Await. It has read bring the files of a habit into the kernel, with the directories above them, or
-// all of the view if the habit is empty. read reports whether it has done so. A damaged file fails it, and voids no run.
-func (v *View) ReadAhead(habit Habit, read func(Reading) bool) {
+// ReadAhead follows Await. It calls read to bring the files of a read set into the kernel, with the directories above
+// them. An empty read set stands for all of the view. read reports whether it has succeeded. A damaged file makes it
+// fail, and voids no run.
+func (v *View) ReadAhead(readSet ReadSet, read func(Reading) bool) {
 	defer v.holdBack()()
 	paths, began, life := pathsIn(v.tree), waits.Now(), cacheLife
-	if habit != "" {
-		paths, life = slices.Values(strings.Split(string(habit), "\x00")), habitCacheLife
+	if readSet != "" {
+		paths, life = slices.Values(strings.Split(string(readSet), "\x00")), readSetCacheLife
 	}
 	r, _ := v.uncached(paths, began)
 	if !read(r) {

@@ -7,11 +7,11 @@ import (
 )
 
 // readAhead returns what a view asks for. It pins the files, so that a machine that is short of memory forgets none.
-func (f *fixture) readAhead(all files, habit Habit, succeeds bool) (asked Reading) {
+func (f *fixture) readAhead(all files, readSet ReadSet, succeeds bool) (asked Reading) {
 	v := f.inputs(all)
 	defer v.Release()
-	must(f.t, v.Await(habit))
-	v.ReadAhead(habit, func(r Reading) bool {
+	must(f.t, v.Await(readSet))
+	v.ReadAhead(readSet, func(r Reading) bool {
 		var pins []string
 		for path := range all {
 			pins = append(pins, v.Name()+"/"+path)
@@ -44,10 +44,10 @@ func TestOnlyWhatTheKernelMayLackIsReadAhead(t *testing.T) {
 	}
 }
 
-func TestOfAHabitOnlyItsFilesAndTheirDirectoriesAreReadAhead(t *testing.T) {
+func TestOfAReadSetOnlyItsFilesAndTheirDirectoriesAreReadAhead(t *testing.T) {
 	tree := files{"a/b/BUILD": "1", "a/b/source": "2", "a/c/source": "3", "WORKSPACE": "4"}
-	const habit = "a/b/BUILD\x00WORKSPACE\x00gone\x00"
-	if got, want := fmt.Sprint(mount(t, nil).readAhead(tree, habit, true)), "{[. a a/b] [a/b/BUILD WORKSPACE] []}"; got != want {
+	const readSet = "a/b/BUILD\x00WORKSPACE\x00gone\x00"
+	if got, want := fmt.Sprint(mount(t, nil).readAhead(tree, readSet, true)), "{[. a a/b] [a/b/BUILD WORKSPACE] []}"; got != want {
 		t.Errorf("it reads %s, want %s", got, want)
 	}
 }

@@ -1,6 +1,6 @@
 package views
 
-// The kernel may know a root's directories long after its last run, since an idle cell keeps it mounted. So their
+// The kernel may know a root's directories long after its last run, since an idle jail keeps it mounted. So their
 // inodes hold no tree, and find it through the top while a run holds that.
 
 import (

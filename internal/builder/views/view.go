@@ -53,7 +53,7 @@ type View struct {
 	processes Processes // set once, under the server's lock
 	copies    Copies    // under that lock
 
-	surprises    chan struct{} // see habit.go
+	surprises    chan struct{} // see readset.go
 	fetchingRest sync.WaitGroup
 }
 

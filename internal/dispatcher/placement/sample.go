@@ -74,5 +74,5 @@ func (p *Placer) setSample(lineage *part, file []content.Mount, life time.Durati
 }
 
 func hasHabit(sample []content.Mount) bool {
-	return slices.ContainsFunc(sample, func(file content.Mount) bool { return file.Path == step.HabitName })
+	return slices.ContainsFunc(sample, func(file content.Mount) bool { return file.Path == step.ReadSetName })
 }

@@ -21,9 +21,9 @@ import (
 
 // Findings are those of one run.
 type Findings struct {
-	Signal syscall.Signal // the last that came from outside, or from the kernel for want of memory
-	Held   bool           // by a debugger from outside
-	Misled bool           // a signal of its own made sysinfo fail, which only a held call can
+	Signal        syscall.Signal // the last that came from outside, or from the kernel for want of memory
+	Held          bool           // by a debugger from outside
+	SysinfoFailed bool           // a signal of its own made sysinfo fail, which only a held call can
 	// Blocked is at least the time that its threads have spent in sleeps of the kind that a file causes, added up.
 	Blocked time.Duration
 	// Cuts lasts from the first kill that ended such a sleep to the last. It is zero if none did.
@@ -32,11 +32,11 @@ type Findings struct {
 
 // A row is a value of the table. Its key is the inode number of the step's namespace.
 type row struct {
-	Owner                uint32 // see bpf.Design
-	Friend               uint32 // the namespace of the step's supervisor, which is no intruder
-	Signal, Held, Misled uint32
-	_                    uint32 // so that it has no padding
-	Sleeps               sleeps
+	Owner                       uint32 // see bpf.Design
+	Friend                      uint32 // the namespace of the step's supervisor, which is no intruder
+	Signal, Held, SysinfoFailed uint32
+	_                           uint32 // so that it has no padding
+	Sleeps                      sleeps
 }
 
 // A Counter follows the steps of this process.
@@ -76,7 +76,7 @@ func (c *Counter) End(step uint32) (Findings, error) {
 	var r row
 	err := c.shared.Table.LookupAndDelete(step, &r)
 	return Findings{
-		Signal: syscall.Signal(r.Signal), Held: r.Held != 0, Misled: r.Misled != 0, Blocked: r.Sleeps.total(),
+		Signal: syscall.Signal(r.Signal), Held: r.Held != 0, SysinfoFailed: r.SysinfoFailed != 0, Blocked: r.Sleeps.total(),
 		Cuts: waits.Span{From: waits.Instant(r.Sleeps.FirstCut), To: waits.Instant(r.Sleeps.LastCut)},
 	}, err
 }

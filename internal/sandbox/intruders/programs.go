@@ -21,7 +21,7 @@ const resultAt, firstArgumentAt, numberAt = 80, 112, 120 // in x86-64's struct p
 func (l layout) programs(table *ebpf.Map) map[string]code {
 	const taskTraced = 8
 	const signalAt, heldAt = int16(unsafe.Offsetof(row{}.Signal)), int16(unsafe.Offsetof(row{}.Held))
-	const misledAt = int16(unsafe.Offsetof(row{}.Misled))
+	const sysinfoFailedAt = int16(unsafe.Offsetof(row{}.SysinfoFailed))
 	begin := code{asm.Mov.Reg(bpf.Arguments, asm.R1)}
 	end := code{asm.Mov.Imm(asm.R0, 0).WithSymbol("end"), asm.Return()}
 	current := code{asm.FnGetCurrentTask.Call(), asm.Mov.Reg(bpf.Task, asm.R0)}
@@ -32,7 +32,7 @@ func (l layout) programs(table *ebpf.Map) map[string]code {
 			code{bpf.Argument(asm.R0, 0), asm.StoreMem(bpf.Row, signalAt, asm.R0, asm.Word)}, end),
 		// Its arguments are the signal, its siginfo, and its struct sigaction.
 		"signal_deliver": slices.Concat(begin,
-			failsSysinfo(), current, l.FindRow(table), code{asm.StoreImm(bpf.Row, misledAt, 1, asm.Word)}, end),
+			failsSysinfo(), current, l.FindRow(table), code{asm.StoreImm(bpf.Row, sysinfoFailedAt, 1, asm.Word)}, end),
 		// The kernel kills for memory in the name of whoever asked for some, which may be the step itself.
 		"mark_victim": slices.Concat(begin,
 			current, l.FindRow(table), code{asm.StoreImm(bpf.Row, signalAt, int64(unix.SIGKILL), asm.Word)}, end),

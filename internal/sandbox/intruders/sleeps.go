@@ -50,10 +50,10 @@ func (s *sleeps) total() time.Duration {
 	return time.Duration(s.Ended)
 }
 
-// A Peephole lets a supervisor see the sleeps that its builder's Counter follows.
-type Peephole struct{ table *ebpf.Map }
+// A SleepProbe lets a supervisor see the sleeps that its builder's Counter follows.
+type SleepProbe struct{ table *ebpf.Map }
 
-// TableID is for OpenPeephole.
+// TableID is for OpenSleepProbe.
 func (c *Counter) TableID() (ebpf.MapID, error) {
 	info, err := c.shared.Table.Info()
 	if err != nil {
@@ -63,14 +63,14 @@ func (c *Counter) TableID() (ebpf.MapID, error) {
 	return id, nil
 }
 
-// OpenPeephole returns one that sees nothing if the kernel refuses.
-func OpenPeephole(id ebpf.MapID) Peephole {
+// OpenSleepProbe returns one that sees nothing if the kernel refuses.
+func OpenSleepProbe(id ebpf.MapID) SleepProbe {
 	table, _ := ebpf.NewMapFromID(id)
-	return Peephole{table}
+	return SleepProbe{table}
 }
 
 // MayBeBlocked is false only if no thread of a step is now in a sleep of the kind that a file causes.
-func (p Peephole) MayBeBlocked(step uint32) bool {
+func (p SleepProbe) MayBeBlocked(step uint32) bool {
 	var r row
 	return p.table == nil || p.table.Lookup(step, &r) != nil ||
 		r.Sleeps.Untimed != 0 || r.Sleeps.Began != [timedThreads]uint64{}
@@ -86,7 +86,7 @@ func (l layout) fallsAsleep(table *ebpf.Map) code {
 			asm.FnKtimeGetNs.Call(), asm.StoreMem(bpf.Spare, beganAt, asm.R0, asm.DWord), asm.Ja.Label("end"),
 			bpf.Argument(bpf.Task, 1).WithSymbol("untimed"),
 		},
-		// Init's witness has a high id, and is no thread of the step's.
+		// Init's sentinel has a high id, and is no thread of the step's.
 		bpf.Read(bpf.Task, bpf.Task, l.Leader, asm.DWord), l.ToNamespace(), code{
 			asm.JEq.Imm(bpf.Spare, 1, "end"), asm.StoreImm(bpf.Row, untimedAt, 1, asm.Word), asm.Ja.Label("end"),
 			asm.Mov.Imm(asm.R0, 0).WithSymbol("awake"),

@@ -31,8 +31,8 @@ var countStops = sync.OnceValue(func() *atomic.Int64 {
 	return count
 })
 
-// A vigil wakes at each round while it has watches, and so knows when its process could not.
-type vigil struct {
+// A stallDetector wakes at each round while it has watches, and so knows when its process could not.
+type stallDetector struct {
 	afterLooks func()        // may be nil
 	stops      *atomic.Int64 // if set, a round with one is a gap, however short
 	// lateness is about the longest that the process has waited for a processor in the last second. It is for looks.
@@ -44,17 +44,17 @@ type vigil struct {
 	stopped int64           // stops, at that round
 }
 
-// A watch is one run's part in a vigil.
+// A watch is one run's part in a stall detector.
 type watch struct {
-	vigil *vigil
-	began waits.Instant
-	look  func() // may be nil
-	past  []waits.Span
+	stallDetector *stallDetector
+	began         waits.Instant
+	look          func() // may be nil
+	past          []waits.Span
 }
 
 // join has look called at each round. One call may overlap or follow leave.
-func (v *vigil) join(look func()) *watch {
-	w := &watch{vigil: v, began: waits.Now(), look: look}
+func (v *stallDetector) join(look func()) *watch {
+	w := &watch{stallDetector: v, began: waits.Now(), look: look}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.watches == nil {
@@ -65,7 +65,7 @@ func (v *vigil) join(look func()) *watch {
 	return w
 }
 
-func (v *vigil) keep() {
+func (v *stallDetector) keep() {
 	for {
 		due := time.Now().Add(untilNextRound())
 		time.Sleep(time.Until(due))
@@ -85,7 +85,7 @@ func (v *vigil) keep() {
 	}
 }
 
-func (v *vigil) beginRound() []*watch {
+func (v *stallDetector) beginRound() []*watch {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	now, stops := waits.Now(), v.stopsSoFar()
@@ -98,7 +98,7 @@ func (v *vigil) beginRound() []*watch {
 	return slices.Collect(maps.Keys(v.watches))
 }
 
-func (v *vigil) stopsSoFar() int64 {
+func (v *stallDetector) stopsSoFar() int64 {
 	if v.stops == nil {
 		return 0
 	}
@@ -106,8 +106,8 @@ func (v *vigil) stopsSoFar() int64 {
 }
 
 func (w *watch) presentGap(now waits.Instant, stops int64) []waits.Span {
-	gap := waits.Span{From: max(w.vigil.round, w.began), To: now}
-	if gap.Length() >= leastGap || stops != w.vigil.stopped {
+	gap := waits.Span{From: max(w.stallDetector.round, w.began), To: now}
+	if gap.Length() >= leastGap || stops != w.stallDetector.stopped {
 		return []waits.Span{gap}
 	}
 	return nil
@@ -115,15 +115,15 @@ func (w *watch) presentGap(now waits.Instant, stops int64) []waits.Span {
 
 // gapsSince returns the times in which the process missed its rounds.
 func (w *watch) gapsSince(from waits.Instant) []waits.Span {
-	w.vigil.mutex.Lock()
-	defer w.vigil.mutex.Unlock()
+	w.stallDetector.mutex.Lock()
+	defer w.stallDetector.mutex.Unlock()
 	now := waits.Now()
-	gaps := slices.Concat(w.past, w.presentGap(now, w.vigil.stopsSoFar()))
+	gaps := slices.Concat(w.past, w.presentGap(now, w.stallDetector.stopsSoFar()))
 	return waits.Common(gaps, []waits.Span{{From: from, To: now}})
 }
 
 func (w *watch) leave() {
-	w.vigil.mutex.Lock()
-	defer w.vigil.mutex.Unlock()
-	delete(w.vigil.watches, w)
+	w.stallDetector.mutex.Lock()
+	defer w.stallDetector.mutex.Unlock()
+	delete(w.stallDetector.watches, w)
 }

@@ -13,10 +13,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
-// A cell is an init with its PID, network and mount namespaces, and a tmpfs for its Space. It serves one step after
-// another, because making them, and each mount, takes a lock of the whole machine. It keeps nothing of a step:
-// init undoes what it can (planInit), and after anything else the cell ends.
-type cell struct {
+// A jail is a container that is used again: an init with its PID, network and mount namespaces, and a tmpfs for its
+// Space. It serves one step after another, because making them, and each mount, takes a lock of the whole machine.
+// It keeps nothing of a step: init undoes what it can (planInit), and after anything else the jail ends.
+type jail struct {
 	*plan
 	pid       int            // init's. It stays valid until destroy.
 	pidfd     *os.File       // readable when init has ended
@@ -27,15 +27,15 @@ type cell struct {
 	files     *os.File       // the tmpfs
 	cgroup    cgroup         // empty if there is none
 	memory    int64          // its limit
-	sleeper   cellSleeper    // in it
+	sleeper   jailSleeper    // in it
 	pauses    pauseReading   // the latest
 	root      string         // what stays mounted at stepRoot, if anything
 	bound     uint64         // the request.Upper that is still mounted at /build, or zero
 }
 
-// newCell makes a tmpfs unless it is given files.
-func newCell(config settings, files *os.File) (c *cell, err error) {
-	c = &cell{files: files}
+// newJail makes a tmpfs unless it is given files.
+func newJail(config settings, files *os.File) (c *jail, err error) {
+	c = &jail{files: files}
 	defer func() {
 		if err != nil {
 			c.destroy()
@@ -71,10 +71,10 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 }
 
 // proc returns the path of an entry of init's in the supervisor's /proc.
-func (c *cell) proc(name string) string { return c.procDir + name }
+func (c *jail) proc(name string) string { return c.procDir + name }
 
 // cue has init take a turn. It fails if init has ended.
-func (c *cell) cue(t turn, output []int) error {
+func (c *jail) cue(t turn, output []int) error {
 	c.turn = t
 	c.wasStopped() // that was before this step
 	if err := c.socket.hand(output...); err != nil {
@@ -84,7 +84,7 @@ func (c *cell) cue(t turn, output []int) error {
 }
 
 // wasStopped reports whether init has been stopped since the last call, which no step can do to it.
-func (c *cell) wasStopped() bool {
+func (c *jail) wasStopped() bool {
 	var news unix.Siginfo
 	_, _, errno := unix.RawSyscall6(unix.SYS_WAITID, // raw for the reason in channel.go
 		unix.P_PID, uintptr(c.pid), uintptr(unsafe.Pointer(&news)), unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG, 0, 0)
@@ -93,7 +93,7 @@ func (c *cell) wasStopped() bool {
 
 // await reads init's socket up to its next report. It holds a sweep back until beforeSweep has returned,
 // and passes on the listener of a step's filter. It asks mayGoOn at each round, and returns at a no.
-func (c *cell) await(beforeSweep func(), listen func(listener int), mayGoOn func() bool) error {
+func (c *jail) await(beforeSweep func(), listen func(listener int), mayGoOn func() bool) error {
 	for {
 		var mark byte
 		files, err := c.socket.receive(&mark)
@@ -116,12 +116,12 @@ func (c *cell) await(beforeSweep func(), listen func(listener int), mayGoOn func
 }
 
 // planRound sets a deadline that outlasts the step, so that short ones set no timer.
-func (c *cell) planRound() {
+func (c *jail) planRound() {
 	_ = c.socket.readable.SetReadDeadline(time.Now().Add(untilNextRound())) // or else the next read fails too
 }
 
 // destroy returns when init has ended, and so all of its namespace. It may be called again.
-func (c *cell) destroy() {
+func (c *jail) destroy() {
 	if c.pid > 0 {
 		c.reap()
 		c.pid = 0
@@ -137,7 +137,7 @@ func (c *cell) destroy() {
 	}
 }
 
-func (c *cell) reap() {
+func (c *jail) reap() {
 	defer release(c.pidfd)
 	_ = unix.Kill(c.pid, unix.SIGKILL)
 	collect := func(options int) bool {

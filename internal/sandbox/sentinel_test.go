@@ -37,10 +37,10 @@ result = libc.sysinfo(answer); os.write(1, b"asked"); os._exit(-result)`)
 		}
 	})
 	exit, err := f.Run(t.Context(), spec)
-	if must(t, err); exit.Code != 1 || !exit.Misled {
+	if must(t, err); exit.Code != 1 || !exit.SysinfoFailed {
 		t.Errorf("got %#v", exit)
 	}
-	if exit, _ := f.run(f.spec("getconf", "_PHYS_PAGES")); exit.Misled {
+	if exit, _ := f.run(f.spec("getconf", "_PHYS_PAGES")); exit.SysinfoFailed {
 		t.Error("a question that was answered counts as failed")
 	}
 }

@@ -16,31 +16,31 @@ func manyFiles() files {
 	return all
 }
 
-func TestAHabitIsTheFewFilesThatWereRead(t *testing.T) {
+func TestAReadSetIsTheFewFilesThatWereRead(t *testing.T) {
 	f := mount(t, nil)
 	v := f.inputs(manyFiles())
 	must(t, v.Await(""))
-	if f.shell("cd " + v.Name() + "; ls -l 0; cat 1/300"); v.Habit() != "1/300\x00" {
-		t.Errorf("got %.80q", v.Habit())
+	if f.shell("cd " + v.Name() + "; ls -l 0; cat 1/300"); v.ReadSet() != "1/300\x00" {
+		t.Errorf("got %.80q", v.ReadSet())
 	}
-	if f.shell("cat " + v.Name() + "/[0-3]/*"); v.Habit() != "" {
-		t.Errorf("got %d files", strings.Count(string(v.Habit()), "\x00"))
+	if f.shell("cat " + v.Name() + "/[0-3]/*"); v.ReadSet() != "" {
+		t.Errorf("got %d files", strings.Count(string(v.ReadSet()), "\x00"))
 	}
 }
 
-func TestTheRestFollowsOnceAHabitProvesWrong(t *testing.T) {
+func TestTheRestFollowsOnceAReadSetProvesWrong(t *testing.T) {
 	f := mount(t, nil)
 	v := f.inputs(manyFiles())
 	has := func(path string) bool { return f.cache.Peek(v.tree.Find(path).Ref, nil, 0) }
 	if must(t, v.Await("0/0\x00")); !has("0/0") || has("13/4199") {
-		t.Error("it did not fetch just the habit")
+		t.Error("it did not fetch just the read set")
 	}
 	f.shell("cat " + v.Name() + "/1/*")
 	eventually(t, func() bool { return has("13/4199") })
 	v.Release()
 }
 
-func TestAHabitOfAnotherTreeIsIgnored(t *testing.T) {
+func TestAReadSetOfAnotherTreeIsIgnored(t *testing.T) {
 	f := mount(t, nil)
 	v := f.inputs(files{"a": "one", "b": "two"})
 	if must(t, v.Await("a\x00x\x00y\x00")); !f.cache.Peek(v.tree.Find("b").Ref, nil, 0) {

@@ -1,8 +1,8 @@
 package views
 
-// A generator lists a large tree and opens little of it, much the same in each commit. Given that habit, its run waits
-// only for those files. Any other is fetched when it is read, as a damaged one is (read.go). So a wrong habit costs
-// time, and never a result. See journal/habits.md.
+// A generator lists a large tree and opens little of it, much the same in each commit. Given that read set, its run
+// waits only for those files. Any other is fetched when it is read, as a damaged one is (read.go). So a wrong read set
+// costs time, and never a result. See journal/habits.md.
 
 import (
 	"strings"
@@ -14,22 +14,24 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
-// A Habit is the paths of the files that a step has read, each followed by a zero byte.
-type Habit string
+// A ReadSet is the paths of the files that a step has read, each followed by a zero byte.
+type ReadSet string
 
 const (
-	// A habit is worth having if the tree weighs leastSpared, and habitShare times as much as the files in it.
-	leastSpared, habitShare = 32 << 20, 4
+	// A read set is worth having if the tree weighs leastSpared, and readSetShare times as much as the files in it.
+	leastSpared, readSetShare = 32 << 20, 4
 	// After mostSurprises reads that had to wait, the rest of the tree is fetched beside the step.
 	mostSurprises = 64
 )
 
-// MayHaveHabit reports whether a tree is large enough for one.
-func MayHaveHabit(tree *trees.Tree) bool { return blobs.Weight(tree.Files, tree.Bytes) >= leastSpared }
+// MayHaveReadSet reports whether a tree is large enough for one.
+func MayHaveReadSet(tree *trees.Tree) bool {
+	return blobs.Weight(tree.Files, tree.Bytes) >= leastSpared
+}
 
-// Habit returns those of the view's files that any step has read while the kernel knew them, or none if they are many.
-func (v *View) Habit() Habit {
-	if !MayHaveHabit(v.tree) {
+// ReadSet returns those of the view's files that any step has read while the kernel knew them, or none if they are many.
+func (v *View) ReadSet() ReadSet {
+	if !MayHaveReadSet(v.tree) {
 		return ""
 	}
 	var read []identity
@@ -40,34 +42,34 @@ func (v *View) Habit() Habit {
 		}
 	}
 	v.server.mu.Unlock()
-	var habit strings.Builder
+	var readSet strings.Builder
 	var files, bytes int64
 	for _, id := range read {
 		if id.isIn(v.tree, v.top.isRoot) {
-			habit.WriteString(id.path + "\x00")
+			readSet.WriteString(id.path + "\x00")
 			files, bytes = files+1, bytes+id.node.Size
 		}
 	}
-	if blobs.Weight(files, bytes) > blobs.Weight(v.tree.Files, v.tree.Bytes)/habitShare {
+	if blobs.Weight(files, bytes) > blobs.Weight(v.tree.Files, v.tree.Bytes)/readSetShare {
 		return ""
 	}
-	return Habit(habit.String())
+	return ReadSet(readSet.String())
 }
 
-// Await fetches the files of a habit, and keeps them until Release. Without one that suits the tree it does so for
+// Await fetches the files of a read set, and keeps them until Release. Without one that suits the tree it does so for
 // all, and only damage then makes a read wait.
-func (v *View) Await(habit Habit) error {
+func (v *View) Await(readSet ReadSet) error {
 	if v.host != nil {
 		return nil
 	}
 	defer v.holdBack()()
 	var refs []content.Ref
-	for path := range strings.SplitSeq(string(habit), "\x00") {
+	for path := range strings.SplitSeq(string(readSet), "\x00") {
 		if node := v.tree.Find(path); node.Kind == content.KindFile {
 			refs = append(refs, node.Ref)
 		}
 	}
-	if 2*len(refs) <= strings.Count(string(habit), "\x00") {
+	if 2*len(refs) <= strings.Count(string(readSet), "\x00") {
 		return v.hold.FetchTree(v.ctx, v.tree)
 	}
 	v.fetchingRest.Go(func() {

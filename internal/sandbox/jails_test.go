@@ -113,7 +113,7 @@ func describe(string) {
 	}
 }
 
-func TestACellKeepsNothingOfAStep(t *testing.T) {
+func TestAJailKeepsNothingOfAStep(t *testing.T) {
 	f := start(t, Config{})
 	tools := f.tools()
 	const look = `while read -r line; do echo "$line"; done </proc/net/unix
@@ -154,15 +154,15 @@ func TestABuildDirectoryThatStaysMountedKeepsNothingOfAStep(t *testing.T) {
 	}
 }
 
-func TestACellServesAgain(t *testing.T) {
+func TestAJailServesAgain(t *testing.T) {
 	f := start(t, Config{})
 	f.diskOnly = false // these steps have no overlay
 	// An entry of a proc gets its times when it is first looked up.
-	const cell = `stat -c %z /proc/sys; : >/tmp/x; rm /tmp/x; grep /tmp /proc/self/mountinfo; `
-	_, first := f.inTurn(f.shell(cell + "head -c 4000000 /dev/zero >big; exit 1"))
-	_, second := f.inTurn(f.shell(cell + "exit 1"))
+	const jail = `stat -c %z /proc/sys; : >/tmp/x; rm /tmp/x; grep /tmp /proc/self/mountinfo; `
+	_, first := f.inTurn(f.shell(jail + "head -c 4000000 /dev/zero >big; exit 1"))
+	_, second := f.inTurn(f.shell(jail + "exit 1"))
 	if _, err := os.Stat("/proc/sys/kernel/ns_last_pid"); err == nil && (first != second || strings.Contains(first, "stat")) {
-		t.Errorf("the steps ran in different cells: %s and %s", first, second)
+		t.Errorf("the steps ran in different jails: %s and %s", first, second)
 	}
 }
 

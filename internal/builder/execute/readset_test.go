@@ -11,8 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A habitual generator reads the file that "which" names, and passes over any failure.
-type habitual struct {
+// A readsAsBefore generator reads the file that "which" names, and passes over any failure.
+type readsAsBefore struct {
 	*rig
 	sample []content.Mount
 	runs   int
@@ -20,9 +20,9 @@ type habitual struct {
 
 func unread() string { return strings.Repeat("x", 32<<20) }
 
-// newHabitual returns a builder that has seen nothing, with the sample of another.
-func newHabitual(t *testing.T, m mode, store content.Store) *habitual {
-	first := &habitual{rig: m.newRig(t, 1<<30)}
+// newReadsAsBefore returns a builder that has seen nothing, with the sample of another.
+func newReadsAsBefore(t *testing.T, m mode, store content.Store) *readsAsBefore {
+	first := &readsAsBefore{rig: m.newRig(t, 1<<30)}
 	if first.views == nil {
 		t.Skip("it takes /dev/fuse")
 	}
@@ -31,12 +31,12 @@ func newHabitual(t *testing.T, m mode, store content.Store) *habitual {
 		t.Fatalf("got the sample %v, and %v", attempt.Sample, err)
 	}
 	attempt.StoreSample(t.Context())
-	h := &habitual{rig: m.openRig(t, Config{CacheBytes: 1 << 30, Store: store}), sample: attempt.Sample}
+	h := &readsAsBefore{rig: m.openRig(t, Config{CacheBytes: 1 << 30, Store: store}), sample: attempt.Sample}
 	h.blobs.Keep(first.bytes(attempt.Sample[0].Node.Ref))
 	return h
 }
 
-func (h *habitual) generate(which string, lost ...string) (*Attempt, error) {
+func (h *readsAsBefore) generate(which string, lost ...string) (*Attempt, error) {
 	command := shell(`echo '{"steps":{}}' >recipe; cat $(cat which) >out || echo no >out`, "out")
 	command.Outputs = append(command.Outputs, command.Outputs[0])
 	command.Outputs[1].Name, command.Outputs[1].Path, command.Outputs[1].Recipe = "recipe", "recipe", true
@@ -51,7 +51,7 @@ func (h *habitual) generate(which string, lost ...string) (*Attempt, error) {
 	return attempt, err
 }
 
-func (h *habitual) expect(which, want string, lost ...string) {
+func (h *readsAsBefore) expect(which, want string, lost ...string) {
 	h.Helper()
 	attempt, err := h.generate(which, lost...)
 	if err != nil {
@@ -63,7 +63,7 @@ func (h *habitual) expect(which, want string, lost ...string) {
 
 func TestAGeneratorWaitsOnlyForWhatItReads(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
-		h := newHabitual(t, m, nil)
+		h := newReadsAsBefore(t, m, nil)
 		if h.expect("usual", "as ever", unread(), "news"); h.runs != 1 {
 			t.Error("runs:", h.runs)
 		}
@@ -75,8 +75,8 @@ func TestAGeneratorWaitsOnlyForWhatItReads(t *testing.T) {
 }
 
 // With the builder's packs emptied and the store without the file, only the kernel can have its bytes.
-func TestAGeneratorStartsWithItsHabitInTheKernel(t *testing.T) {
-	h := newHabitual(t, mode(*chosenMode), nil)
+func TestAGeneratorStartsWithItsReadSetInTheKernel(t *testing.T) {
+	h := newReadsAsBefore(t, mode(*chosenMode), nil)
 	h.starting = func() {
 		h.store.Delete(content.Sum([]byte("as ever")))
 		packs, _ := filepath.Glob(h.config.Dir + "/blobs/pack*")
@@ -89,9 +89,9 @@ func TestAGeneratorStartsWithItsHabitInTheKernel(t *testing.T) {
 	h.expect("usual", "as ever")
 }
 
-func TestAGeneratorThatLeavesItsHabitWhileTheCacheStallsRunsAgain(t *testing.T) {
+func TestAGeneratorThatLeavesItsReadSetWhileTheCacheStallsRunsAgain(t *testing.T) {
 	opened := make(chan struct{})
-	h := newHabitual(t, mode(*chosenMode), heldStore{opened: opened})
+	h := newReadsAsBefore(t, mode(*chosenMode), heldStore{opened: opened})
 	h.blobs.Keep([]byte("other"))
 	h.blobs.Keep([]byte("as ever"))
 	go func() { // only a second run asks for the large file, which a heldStore does not hold back

@@ -6,14 +6,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
-// A slumber finds times through which all of a step's threads stayed in one sleep, of a kind that no file causes.
-type slumber struct {
+// idleSpans finds times through which all of a step's threads stayed in one sleep, of a kind that no file causes.
+type idleSpans struct {
 	sleeps map[string]int64 // of each thread at the last look, or empty
 	since  waits.Instant
 	times  waits.Tally
 }
 
-func (s *slumber) look(root string) {
+func (s *idleSpans) look(root string) {
 	began, sleeps := waits.Now(), map[string]int64{}
 	for t := range threadsIn(root) {
 		if t.state != 'S' && t.state != 'Z' {

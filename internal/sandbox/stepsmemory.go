@@ -2,15 +2,15 @@ package sandbox
 
 import "sync"
 
-// A crowd holds the memory of each running step, as it was at the last look. It bounds them together.
-type crowd struct {
+// stepsMemory holds the memory of each running step, as it was at the last look. It bounds them together.
+type stepsMemory struct {
 	mutex sync.Mutex
 	steps map[*watchdog]int64
 	total int64
 }
 
 // note takes zero for a step that has ended.
-func (c *crowd) note(w *watchdog, memory int64) {
+func (c *stepsMemory) note(w *watchdog, memory int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.total += memory - c.steps[w]
@@ -20,7 +20,7 @@ func (c *crowd) note(w *watchdog, memory int64) {
 }
 
 // passes reports whether the steps would pass their limit with so much more.
-func (c *crowd) passes(limits Limits, more int64) bool {
+func (c *stepsMemory) passes(limits Limits, more int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return limits.TotalMemoryBytes > 0 && c.total+more > limits.TotalMemoryBytes
@@ -28,7 +28,7 @@ func (c *crowd) passes(limits Limits, more int64) bool {
 
 // mustYield reports whether the steps have passed their limit, and this one is expendable,
 // or else none is and it is furthest beyond what was set aside.
-func (c *crowd) mustYield(w *watchdog) bool {
+func (c *stepsMemory) mustYield(w *watchdog) bool {
 	if passed := c.passes(w.limits, 0); !passed || w.expendable {
 		return passed
 	}
