@@ -65,4 +65,4 @@ RocksDB, at `-O0` with no debug information, took 17 minutes to its first progra
 | shared, which is RocksDB's default | 2.18, 1.97, 2.09, 2.27, 2.15 s | ninja, in turn: 1.41, 1.48, 1.48, 1.52, 1.50 s | 0.36 s |
 | static, an archive of about 270 MB | 7.3, 6.6, 6.5 s | `ar` and `ranlib` alone, on the shared library's objects: 4.4, 4.0 s | 1.2 to 1.3 s |
 
-So the shared library is 0.5 to 0.8 s beyond ninja, within the target of 1 s, and the static one cannot be. I had suspected the translation, but evaluating, queueing, staging and recording add up to 0.1 s, and the client's sealing to as much. The rest is storing the archive, which the link waits for although it runs on the same builder. To start it sooner would let a step use a result that is not yet recorded. Nothing was changed.
+So the shared library is 0.5 to 0.8 s beyond ninja, within the target of 1 s, and the static one cannot be. I had suspected the translation, but evaluating, queueing, staging and recording add up to 0.1 s, and the client's sealing to as much. The rest is storing the archive, which the link waits for although it runs on the same builder. [Packing](compression.md) so many bytes takes about a second of a processor, and here the cache node shared the builder's four cores. To start the link sooner would let a step use a result that is not yet recorded. Nothing was changed.
