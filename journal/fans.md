@@ -62,6 +62,6 @@ So a fan pays only once it is used several times. With its answer, one more want
 | The heirs of a group share one list of claims | 419; 439 |
 | Each build's list of answers begins at its last length | 399; 459: not kept |
 
-So the target of 0.3 µs is **missed**. About 90 ns of the rest is each heir's heap of claims, in which every start by another heir leaves a spent one.
+On those cores the target of 0.3 µs was missed. On a quiet machine of 32 cores (AMD EPYC), d49e7ff8 took 248, 285 and 285 ns, which **meets** it, though nothing on this path had changed. About 90 ns of the cost is each heir's heap of claims, in which every start by another heir leaves a spent one. Comparing without a branch gained nothing there, so the time probably goes to cache misses.
 
 A stream already carries each answer once in a message, with a number for each build. In profiles of a farm at 15 builds a second, encoding answers was 1.2% of a host's CPU, and its cells' loops were 18%, with no part above a tenth of that. So answers by the group were not built.

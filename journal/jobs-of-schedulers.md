@@ -62,3 +62,23 @@ From a builder's report to the next lease, with a round trip R and a sync S:
 | cell to owner, owner to cell, and cell to builder | 3R/2 | the same |
 
 The ledger's loop also does nothing else during a sync. Under load each of the four messages that pass through it waits S/2 for that. Raft's asynchronous writes would save three of those waits. I left that, since the rules for old disks assume that a log is synced whenever the loop takes a message.
+
+## Only rebuilds, measured directly
+
+The figures above were worked out from others. These are from `stand-in-rebuilds --builds 30 --rate 1.6 --seed 6113`, with five schedulers and the driver sharing 32 cores (AMD EPYC). It offered 66,000 steps a second. The runs alternated, and all passed their gates. Each rate is over only 9 s, the second half of the arrivals. The host was short of processors throughout, most of all in the first pair.
+
+| | 0.9 | d49e7ff8 |
+| --- | --- | --- |
+| steps a second carried | 21,900; 26,700; 28,500 | 45,100; 46,400; 36,300 |
+| the leader's CPU for a step, µs | 275; 244; 251 | 46; 43; 57 |
+| all 30 builds, s | 55.5; 47.7; 45.5 | 31.3; 31.9; 34.2 |
+
+So the targets of 49,000 and 40 µs are both **missed**. In each run the busiest loop was a follower's ledger, at 0.85 to 0.87, and not a cell.
+
+## Should a farm divide only when a loop needs it?
+
+One cell beat eight in the first runs, so we considered dividing by load, and not by the number of builders. We kept the rule.
+
+- That result came from hosts that also evaluated, and heard of commits late. With those mended, the divided farm is the quicker one at 7 builds a second: 0.23 and 0.81 s, against 0.34 and 1.15 s. Those are single runs of different commits, and one cell was not run again.
+- In the last Day on 1,000 builders, the seven cells' loops were 1.2 busy in all. Part of that is paid once in each cell, but a single loop would have had little room for a burst.
+- A division pauses all cells. Dividing by load would do that just when the farm is busiest.

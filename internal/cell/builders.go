@@ -29,7 +29,7 @@ type Links interface {
 type builders struct {
 	serial   uint64 // numbers streams, and questions to builders
 	streams  map[Connection]builderStream
-	excerpts map[uint64]excerptQuestion
+	excerpts map[uint64]excerptQuestion // by number, each for excerptWait at most
 }
 
 type builderStream struct {

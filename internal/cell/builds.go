@@ -46,14 +46,14 @@ func groupOf(record *wire.Build) group {
 type builds struct {
 	byID                        map[string]*build
 	latest                      map[group]*build
-	wantsPending, wantsHeldBack int
-	accounts                    map[string]account
+	wantsPending, wantsHeldBack int                      // how many builds' are
+	accounts                    map[string]account       // of ended builds, each for accountsLast
 	deserted                    map[*build]time.Duration // invocations without an owner, and for how long
 }
 
 type account struct {
 	message.BuildReply
-	ended time.Duration
+	ended time.Duration // when its build did
 }
 
 func newBuilds() builds {

@@ -62,8 +62,8 @@ type Cell struct {
 	dispatcher *dispatcher.Dispatcher
 	now        time.Duration // since the epoch began, in ticks
 	applied    uint64        // the index of the last fact that it has heard of
-	over       bool
-	counts     Counts
+	over       bool          // see Over
+	counts     Counts        // since TakeCounts was last called
 
 	builds   builds
 	owned    []*build // those that have had an owner, in order. Some may be dropped

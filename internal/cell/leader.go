@@ -23,17 +23,17 @@ type LeaderStream interface {
 }
 
 type leader struct {
-	stream     LeaderStream  // nil between leaders
-	alone      time.Duration // since the last stream ended
-	inbox      message.Inbox[*message.Orders]
-	replies    []message.Numbered[message.FarmReply]
+	stream     LeaderStream                          // nil between leaders
+	alone      time.Duration                         // since the last stream ended
+	inbox      message.Inbox[*message.Orders]        // orders that wait for this copy of the ledger to catch up
+	replies    []message.Numbered[message.FarmReply] // to send at the next Flush
 	summaryDue bool
 	images     uint64 // the fleet's revision of them, at the last summary
 
-	unapplied []*wire.Fact
+	unapplied []*wire.Fact // the facts that it has sent, for the next leader if this one loses them
 	// A new leader hears nothing until the cell has heard of all facts before its term, and so knows which were lost.
 	resuming bool
-	resumeAt uint64
+	resumeAt uint64 // the index of the last of those facts
 }
 
 // ConnectLeader takes a lasting epoch's stream to a later leader, whose term began after the fact with an index.

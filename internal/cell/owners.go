@@ -23,10 +23,10 @@ type OwnerStream interface {
 // An Owner is one such stream, and what lasts only as long.
 type Owner struct {
 	stream    OwnerStream
-	inbox     message.Inbox[*message.Requests]
-	answers   *message.Answers // to send at the next Flush
+	inbox     message.Inbox[*message.Requests] // requests that wait for this copy of the ledger to catch up
+	answers   *message.Answers                 // to send at the next Flush
 	questions []message.Numbered[message.BuildQuestion]
-	guesses   map[uint64]*dispatcher.Guess
+	guesses   map[uint64]*dispatcher.Guess // by the owner's numbers
 }
 
 // ConnectOwner takes an owner's new stream.

@@ -51,15 +51,15 @@ type attempt struct {
 
 	task    *task // nil once nobody waits for it
 	builder *builder
-	owner   *build  // the one build of which its builder knows, for the next epoch; nil if there is none
-	share   *share  // that its slots count for; nil until a build wants it, if it was adopted
-	cohort  *cohort // of its task, when it began
-	slots   int     // 0 once it is storing or has reported
-	memory  int64   // set aside for it while it has slots
-	placed  placement.Run
-	final   *pool // in which it counts as unstoppable, since its step has had all its stops; or nil
-	listed  bool  // it is in its pool's list of batch attempts
-	short   bool  // it has one of the slots that a large build uses for short steps
+	owner   *build        // the one build of which its builder knows, for the next epoch; nil if there is none
+	share   *share        // that its slots count for; nil until a build wants it, if it was adopted
+	cohort  *cohort       // of its task, when it began
+	slots   int           // 0 once it is storing or has reported
+	memory  int64         // set aside for it while it has slots
+	placed  placement.Run // what placement counts for it; zero if it was adopted or is borrowed
+	final   *pool         // in which it counts as unstoppable, since its step has had all its stops; or nil
+	listed  bool          // it is in its pool's list of batch attempts
+	short   bool          // it has one of the slots that a large build uses for short steps
 
 	started  time.Duration // when it was leased, adopted or aborted
 	repeated time.Duration // when its builder last began the step again, with a whole timeout
@@ -76,8 +76,8 @@ type attempt struct {
 
 	// These follow a result whose receipts the ledger refuses.
 	refused      *content.Period // the oldest of the receipts that were last refused
-	firstRefused time.Duration
-	outdatings   int // refusals for the receipts' age; MaxOutdated fail the step
+	firstRefused time.Duration   // when the first were
+	outdatings   int             // refusals for the receipts' age; MaxOutdated fail the step
 
 	proposed  bool // its result or failure is on the way into the ledger
 	stopping  bool // its stop is on the way into the ledger
@@ -131,7 +131,7 @@ func (a *attempt) occupy(slots int) {
 type leaseKeeper struct {
 	*board
 
-	signer hash.Hash
+	signer hash.Hash // of the tokens by which a later epoch knows a lease for genuine
 }
 
 // abort stops an attempt. It keeps its slots until the builder reports.

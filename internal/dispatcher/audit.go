@@ -37,9 +37,9 @@ type auditor struct {
 
 // audits are those of one pool.
 type audits struct {
-	waiting    []offeredAudit
-	running    []runningAudit
-	lastWaited time.Duration // when a build's step last did
+	waiting    []offeredAudit // at most MaxWaitingAudits, of maxAuditBytes in all
+	running    []runningAudit // at most one for each slotsPerAudit, or a single one
+	lastWaited time.Duration  // when a build's step last did
 }
 
 type offeredAudit struct {

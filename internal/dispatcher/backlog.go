@@ -12,9 +12,9 @@ const rateSeconds = 10
 
 // A line is a time in which a pool always has steps waiting.
 type line struct {
-	since  time.Duration
-	second int // the latest of ended, counted from since
-	ended  [rateSeconds]int
+	since  time.Duration    // when it began
+	second int              // the latest of ended, counted from since
+	ended  [rateSeconds]int // the runs that have, in each of the last seconds
 }
 
 func (l *line) advance(now time.Duration) {

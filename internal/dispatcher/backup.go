@@ -20,8 +20,10 @@ import (
 const (
 	// Runs that usually take less than leastJudged are mostly noise.
 	leastJudged = 100 * time.Millisecond
-	lateFactor  = 3
-	lateMargin  = 300 * time.Millisecond
+	// A run may take lateFactor times its usual time, and lateMargin more, before it upsets a build's pace. With that
+	// margin, twice the time is enough to be looked at. It covers a start on busy processors, and a tick's error.
+	lateFactor = 3
+	lateMargin = 300 * time.Millisecond
 	// Nor does so much more say anything of a builder.
 	jitter = 200 * time.Millisecond
 	// On a builder that seems well, a step may be slow by its nature. So it must pass its own longest run by far, and by
@@ -86,7 +88,7 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 // An overrun is the most that a run on some builder has lately lost, perhaps to full processors.
 type overrun struct {
 	builder *builder
-	lost    time.Duration
+	lost    time.Duration // beyond its usual time; it fades by overrunFading
 }
 
 // survey sums up a pool's members. It comes once a second.

@@ -14,7 +14,7 @@ import (
 type board struct {
 	epoch
 
-	tasks            taskTable
+	tasks            taskTable            // all that have not ended
 	bySpec           map[*step.Task]*task // a quicker way to the tasks that several builds want
 	waiting, running int                  // of the tasks
 	storing          []*task              // all whose runs have left their slots, and some that had by the last tick

@@ -16,11 +16,11 @@ import (
 
 // asLender is what a home cell knows of a peer.
 type asLender struct {
-	greeted      bool          // on the present stream
-	awaitedUntil time.Duration // for its greeting, or 0
-	heard        bool          // it has greeted this epoch, or its time for that is up
-	requests     map[leaseName]*task
-	offers       []message.Offer // less what has been asked for since
+	greeted      bool                // on the present stream
+	awaitedUntil time.Duration       // for its greeting, or 0
+	heard        bool                // it has greeted this epoch, or its time for that is up
+	requests     map[leaseName]*task // that it has yet to grant or decline
+	offers       []message.Offer     // less what has been asked for since
 	// Guests stand for its builders, while those have this cell's leases. They are in no pool, and not in the fleet.
 	guests      []*builder
 	unconfirmed map[leaseName]*attempt // from earlier streams
@@ -29,12 +29,12 @@ type asLender struct {
 // A borrowing is a step's search for a lender: while it is asking, while it also waits here, or for its backup.
 type borrowing struct {
 	terms  message.LoanTerms
-	since  time.Duration
-	lender *peer // that has its request, or nil
-	name   leaseName
-	build  *build // at whose turn it was asked for
-	queued bool   // the lender has said that it must wait
-	quota  *quota // of which it is a part, if any
+	since  time.Duration // when the search began
+	lender *peer         // that has its request, or nil
+	name   leaseName     // of the request, and of the lease that may follow
+	build  *build        // at whose turn it was asked for
+	queued bool          // the lender has said that it must wait
+	quota  *quota        // of which it is a part, if any
 	// Lenders that have declined it, and will again unless their builders change.
 	declined []*peer
 }
@@ -42,7 +42,7 @@ type borrowing struct {
 // borrowings are those of one cell.
 type borrowings struct {
 	all    []*task // that have one, and some that had
-	unsent []*task
+	unsent []*task // that need a lender at the next Flush, and some that did
 }
 
 func (bs *borrowings) begin(t *task, terms message.LoanTerms, now time.Duration) *borrowing {

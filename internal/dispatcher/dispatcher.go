@@ -34,11 +34,11 @@ type Config struct {
 	Epoch          message.Epoch
 	Cell           int // its number
 	Routes         route.Table
-	LeaseKey       []byte // shared by the schedulers
-	Images         []*wire.PlatformImage
-	NoBuilderAfter time.Duration // 0 for the default
-	Stops          []*wire.StepStopped
-	History        *history.Table // nil if it has seen no run
+	LeaseKey       []byte                // shared by the schedulers
+	Images         []*wire.PlatformImage // of each platform, as the ledger has them
+	NoBuilderAfter time.Duration         // 0 for the default
+	Stops          []*wire.StepStopped   // the ledger's counts of steps' stops and wasted runs
+	History        *history.Table        // nil if it has seen no run
 	// Roster returns the builders of all cells, as the ledger has them now.
 	Roster func() []*wire.BuilderSeen
 	// Recorded returns the entry of each step, or nil where the trace has none. None of them had one at the ledger
@@ -52,12 +52,12 @@ type Config struct {
 
 // Effects is what the dispatcher asks of its surroundings.
 type Effects struct {
-	Messages   []fleet.Message
-	Facts      []*wire.Fact // to propose, in order
-	Deliveries []message.Delivery
-	Loans      []PeerMessage
-	HangUp     []fleet.Connection
-	Leased     []*step.Run // to stamp with the time
+	Messages   []fleet.Message    // to builders
+	Facts      []*wire.Fact       // to propose, in order
+	Deliveries []message.Delivery // to builds
+	Loans      []PeerMessage      // to other cells
+	HangUp     []fleet.Connection // builders' streams to end
+	Leased     []*step.Run        // to stamp with the time
 }
 
 // A Dispatcher is not safe for concurrent use. It hands each event to its parts, each of
@@ -78,10 +78,10 @@ type Dispatcher struct {
 
 	// For the other cells:
 	census    censusTaker
-	offers    *message.Offers
-	offersDue bool
+	offers    *message.Offers // of this cell's spare slots, as last worked out
+	offersDue bool            // they are to be worked out again
 	heat      heat
-	quotas    map[quotaKey]*quota
+	quotas    map[quotaKey]*quota // of each user's requests to each lender
 }
 
 // New returns the dispatcher of an epoch that has just begun.

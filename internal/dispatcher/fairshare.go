@@ -39,7 +39,7 @@ type hunger struct {
 // A claimer is a build with its next step, which is in line or has a builder kept for it.
 type claimer struct {
 	share *share
-	kept  *builder
+	kept  *builder // the builder that is reserved for that step, or nil
 }
 
 func (c claimer) next() *task {

@@ -12,8 +12,10 @@ const (
 	// strandedAfter lets a builder that has the old image reconnect, since a restart repeats a whole build.
 	strandedAfter = time.Second
 	// tooWideAfter is the same for a move to an image that new builds do not use.
+	// That gives up more, so it waits longer: about as long as a silent builder is waited for.
 	tooWideAfter = 5 * time.Second
 	// MaxSplit is how long a build waits for the kinds of builder that it needs to come to one image.
+	// That leaves an admin time to upgrade the remaining builders.
 	MaxSplit = time.Hour
 )
 

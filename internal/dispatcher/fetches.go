@@ -17,14 +17,15 @@ import (
 const MaxFetchesPerServer = 16
 
 // FetchPatience is how long a build waits for the URLs of another, before its own are tried beside them.
+// A sound server sends most files sooner, so few are fetched twice.
 const FetchPatience = 5 * time.Second
 
 // fetching is the part of a task that only a fetch has.
 type fetching struct {
-	wants    map[*build]*step.Task
-	priority wire.Priority // the highest of those
-	server   server        // for which it waits, or at which it has a place
-	placed   bool
+	wants    map[*build]*step.Task // each build's own, with its URLs
+	priority wire.Priority         // the highest of those
+	server   server                // for which it waits, or at which it has a place
+	placed   bool                  // it has that place
 }
 
 type server struct {
@@ -34,7 +35,7 @@ type server struct {
 
 // A serverLine has the places at a server, and the tasks that have waited for one. Some may no longer wait.
 type serverLine struct {
-	placed  int
+	placed  int // at most MaxFetchesPerServer
 	waiting []*task
 }
 

@@ -14,11 +14,11 @@ import (
 //   - An heir's mask is within its group's. A member has not ended, has never failed, and is not parked.
 //   - All waiters of a member ask for the memory that the group's want does.
 type group struct {
-	source  *step.Group
+	source  *step.Group // the wants, as builds state them
 	pool    *pool
-	members step.Mask
-	tasks   []*task // by place
-	order   []uint8 // all places, the longest remaining path first
+	members step.Mask // the places that have a task
+	tasks   []*task   // by place
+	order   []uint8   // all places, the longest remaining path first
 	heirs   []groupHeir
 	// The latest heir's claims, and their places. Later heirs mostly need the same but for the first few, so all share
 	// one list, which then stays in the processor's cache.
@@ -28,7 +28,7 @@ type group struct {
 
 type groupHeir struct {
 	build *build
-	mask  step.Mask
+	mask  step.Mask // the members for which it waits
 }
 
 // A membership is a task's place in a group.

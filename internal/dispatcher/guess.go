@@ -17,7 +17,7 @@ import (
 //     runs again, since it may have failed only for the processors or memory that it gave up.
 type speculator struct {
 	*assigner
-	toDeliver []*Guess
+	toDeliver []*Guess // that have answers for the next Flush
 }
 
 // guessesPerTick, and the pool's speedup, bound the starts of guessed steps, so that they make no burst.
@@ -28,9 +28,9 @@ type Guess struct {
 	speculator *speculator
 	user       string
 	deliver    func([]*step.Answer)
-	lines      []*guessLine
+	lines      []*guessLine // its place in line, in each pool
 	tasks      []*task
-	answers    []*step.Answer
+	answers    []*step.Answer // to deliver at the next Flush
 	ended      bool
 }
 

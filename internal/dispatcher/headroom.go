@@ -17,8 +17,8 @@ const (
 
 // A speedup is by how much a pool's paced steps go faster than they must. It grows slowly, and shrinks fast.
 type speedup struct {
-	extra float64
-	used  bool // since the last tick
+	extra float64 // from 0 to mostSpeedup; at 1 they start twice as often
+	used  bool    // since the last tick
 }
 
 func (h *speedup) shorten(gap time.Duration) time.Duration {
@@ -58,6 +58,7 @@ func (s *storeTimes) add(took time.Duration) {
 // build would wait behind the largest. So it is behind, and steps wait for a lease instead, where shares are fair, while
 // more results are on their way than it has lately applied in commitTarget.
 const (
+	// It is dozens of commits, so the ledger never runs dry, and yet small beside the second that a build may lose.
 	commitTarget = 200 * time.Millisecond
 	// minPendingResults may always be on their way, so that an idle ledger is not taken for a slow one.
 	minPendingResults = 256

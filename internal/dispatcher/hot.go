@@ -29,7 +29,7 @@ type heat struct {
 
 type heatCounter struct {
 	key  route.Key
-	part float64
+	part float64 // of the cell that its runs have filled in this window, at least
 	runs int
 }
 

@@ -76,7 +76,7 @@ type lateCommand struct {
 	pool    *pool
 	command history.Key
 	runs    []*attempt
-	worst   map[*builder]ratedRun
+	worst   map[*builder]ratedRun // the latest of them on each builder
 }
 
 type ratedRun struct {

@@ -18,7 +18,7 @@ import (
 
 // asHome is what a lender knows of a peer.
 type asHome struct {
-	loans     map[leaseName]*loan
+	loans     map[leaseName]*loan  // that wait in line, or hold room
 	fresh     []*loan              // that were asked for since the last Flush
 	claimants map[string]*claimant // by the id of the build
 	restating map[*builder]bool    // they have its leases, and have yet to restate them on the present stream
@@ -32,7 +32,7 @@ type asHome struct {
 // A claimant stands for a build of another cell, and holds its place in line. It is not among the board's builds.
 type claimant struct {
 	*build
-	loans int
+	loans int // that are for it; it ends with the last
 }
 
 // A loan lasts from a request, or from a builder's word, to the acknowledgement of its lease's report.
@@ -44,8 +44,8 @@ type loan struct {
 	room     *attempt  // once it is granted. It is not among its builder's attempts
 	stops    int       // that its step has had
 	forRetry bool      // its home cell wants only a builder on which the step has not been tried
-	leased   bool
-	serial   uint64 // its place among this epoch's leases, by when it was passed on; 0 if the builder restated it
+	leased   bool      // the home cell's lease has been passed to the builder
+	serial   uint64    // its place among this epoch's leases, by when it was passed on; 0 if the builder restated it
 }
 
 func (l *loan) onBuilder() message.OnBuilder {

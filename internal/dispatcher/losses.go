@@ -22,9 +22,9 @@ const (
 
 // A cohort is the steps that one builder lost at one time.
 type cohort struct {
-	lost    time.Duration
+	lost    time.Duration // when that was
 	size    int
-	running map[*builder]int
+	running map[*builder]int // how many of them each builder runs now
 }
 
 // fellWith puts t in the cohort of the steps that b has just lost.

@@ -93,8 +93,8 @@ func (d *Dispatcher) bypassSlowLine(p *pool) {
 // A quota is the steps that one user keeps in the line of one other cell: one at first, and once that cell has taken
 // it, enough for half of its slots.
 type quota struct {
-	open        int
-	taken       bool
+	open        int  // requests that the lender has now
+	taken       bool // the lender has put one in its line, or granted it
 	pausedUntil time.Duration
 	used        time.Duration // when it last had a step in line
 }

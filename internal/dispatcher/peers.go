@@ -126,7 +126,7 @@ func (ep *epoch) Ready() bool { return ep.knowsTheFarm() || ep.now >= greetingPa
 type censusTaker struct {
 	latest   *message.Census
 	revision uint64 // the fleet's, of its images, at that time
-	due      bool
+	due      bool   // the builders may have changed since
 }
 
 func (d *Dispatcher) currentCensus() *message.Census {

@@ -21,8 +21,8 @@ type estimator struct {
 	placer  *placement.Placer
 	history *history.Table
 	stores  storeTimes
-	meanRun time.Duration
-	drawn   uint64 // builders, as candidates
+	meanRun time.Duration // of all steps' processes, smoothed
+	drawn   uint64        // builders, as candidates
 }
 
 func (es *estimator) describe(t *task) *placement.Step {

@@ -91,7 +91,7 @@ type stopPolicy interface {
 // A batchPolicy covers guessed steps, and then batch steps with up to surplus slots.
 type batchPolicy struct {
 	*preemptor
-	surplus int
+	surplus int // the slots that batch steps hold beyond their part
 }
 
 func (batchPolicy) rank(a *attempt) int { return count(a.task.isGuessed()) }

@@ -14,7 +14,7 @@ import (
 type recorder struct {
 	*board
 
-	proposals map[uint64]*attempt
+	proposals map[uint64]*attempt // whose results are on the way into the ledger, by their numbers
 	commits   commitRate
 }
 

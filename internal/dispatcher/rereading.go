@@ -22,8 +22,8 @@ const (
 
 // delays is time spent waiting for builders to read their system.
 type delays struct {
-	total  time.Duration
-	byFile map[string]time.Duration
+	total  time.Duration            // MaxDelay fails the build
+	byFile map[string]time.Duration // by the file that had changed last; MaxDelayByFile fails the build
 }
 
 func (d *delays) charge(file string, waited time.Duration) {

@@ -11,11 +11,11 @@ import (
 // otherwise take them for ever. They may have all that it does not need, and borrow the rest as mayBorrow says.
 type reservation struct {
 	task   *task
-	share  *share
+	share  *share // at whose turn it was made, and for which the slots count
 	size   fleet.Size
-	since  time.Duration
-	serial uint64 // of the latest lease before it
-	looks  int
+	since  time.Duration // when it was made
+	serial uint64        // of the latest lease before it
+	looks  int           // how often other builders were considered; each time, the next othersPerTick are
 	looked time.Duration // when other builders were last considered
 }
 
@@ -26,6 +26,7 @@ const (
 	// othersPerTick bounds the builders that a reservation looks at, since a full pool has one on nearly each.
 	othersPerTick = 64
 	// idleFor is how long what is kept may stand idle behind steps that do not end.
+	// Most steps end sooner, and lending delays the wide step by a round.
 	idleFor = 3 * time.Second
 )
 

@@ -19,6 +19,7 @@ const (
 	slowFactor  = 10
 	leastStaked = 15 * time.Millisecond
 	// busyCost is what a step loses in staging and storing if it finds no processor free.
+	// It is a guess, of about what those two take on a calm builder.
 	busyCost = 100 * time.Millisecond
 	// Of a step on a builder that drags, its staging and storing are exposed, which take about aroundRun, and its run.
 	// But mostExposed bounds that: a long step would otherwise fetch gigabytes for the sake of a few percent.

@@ -29,14 +29,14 @@ func needOf(command step.EncodedCommand) fleet.Size {
 
 // A memoryEstimate is what is known of a step's memory.
 type memoryEstimate struct {
-	least, most  int64      // that its waiting builds ask for
-	guess        int64      // from its own runs
-	doublings    int        // of that
-	learnt       int64      // a guess from its history
-	proven       fleet.Size // a little more memory or disk than some builder had, in the run that gave starvation
-	starvation   *step.Failure
-	starved      *attempt // that run
-	waitedInVain bool     // it has waited in vain for a larger builder
+	least, most  int64         // that its waiting builds ask for
+	guess        int64         // from its own runs
+	doublings    int           // of that
+	learnt       int64         // a guess from its history
+	proven       fleet.Size    // a little more memory or disk than some builder had, in the run that gave starvation
+	starvation   *step.Failure // the failure that it gets if no builder has more
+	starved      *attempt      // that run
+	waitedInVain bool          // it has waited in vain for a larger builder
 }
 
 // require takes what the waiting builds ask for. The step gets the most, but needs only the least: one recipe's

@@ -21,8 +21,8 @@ type takeover struct {
 
 	// These are for the inherited builds that have yet to ask again.
 	earlier  map[step.ID]runCounts
-	failures map[taskKey]lateFailure
-	noted    time.Duration // when the latest was added
+	failures map[taskKey]lateFailure // of adopted steps that no build had asked for yet
+	noted    time.Duration           // when the latest was added
 }
 
 // handOver gives a task the counts that it had under earlier leaders. If it does not resume their work, since it is

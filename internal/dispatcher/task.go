@@ -132,8 +132,8 @@ func (t *task) isUnderWay() bool {
 // A build is all that waits for tasks: a build of the ledger, an invocation, or what stands for another cell's build.
 type build struct {
 	id, user   string
-	serial     uint64 // orders builds by when they were added
-	added      time.Duration
+	serial     uint64        // orders builds by when they were added
+	added      time.Duration // when this epoch heard of it
 	priority   wire.Priority
 	backdate   content.Period // with which its steps stamp their outputs, or 0 for the present
 	canary     bool           // it may not move to builders of an earlier behaviour

@@ -19,7 +19,7 @@ type urgency struct {
 	slack time.Duration // for how long it can wait without holding up its build
 	stake time.Duration // see risk.go
 	bulky bool          // its build has enough in line to fill the farm by itself
-	nice  int32
+	nice  int32         // of its process, from 0 to mostNice
 	// unhurried says that only its build waits for it, and that has two more rounds in line for the whole pool.
 	unhurried bool
 }
@@ -30,12 +30,14 @@ const (
 	// A step is to end before the longest does, by one part in marginParts of that one's time, and by leastMargin.
 	marginParts = 5
 	leastMargin = 300 * time.Millisecond
-	mostSlack   = time.Minute
+	// mostSlack bounds what a wrong estimate can cost, and how late a paced step's error can show.
+	mostSlack = time.Minute
 	// batchSlack is what every batch step has, since nobody waits for it by the second.
 	batchSlack = 5 * time.Second
 	// No build is paced below one step in longestGap, so that its first error comes soon.
 	longestGap = 25 * time.Millisecond
 	// paceCredit is how far the pace may fall behind, and be made up at once.
+	// It is one tick, since steps that wait for their pace start only at ticks.
 	paceCredit = 100 * time.Millisecond
 
 	mostNice = 15
@@ -51,8 +53,8 @@ type pacer struct {
 
 // A pace is what a build keeps for the urgency of its steps.
 type pace struct {
-	longest       *task // of its running steps, the one that should end last
-	started, ends time.Duration
+	longest       *task         // of its running steps, the one that should end last
+	started, ends time.Duration // when that one did, and should
 	next          time.Duration // when its next step with slack may start
 	kept, overran int           // of the runs that had slack, those known to have kept to their usual time, or not
 }

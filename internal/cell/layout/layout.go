@@ -26,7 +26,7 @@ const (
 
 // A Farm is the builders, as far as their cells depend on them. Its zero value has none.
 type Farm struct {
-	seats     map[string]*seat
+	seats     map[string]*seat // by the builder's name
 	platforms map[string]*platform
 }
 
@@ -39,7 +39,7 @@ type seat struct {
 
 type platform struct {
 	builders int
-	loads    [cluster.MaxCells]load
+	loads    [cluster.MaxCells]load // of its builders in each cell
 }
 
 type load struct{ slots, builders int }

@@ -67,14 +67,14 @@ type Fleet[B, P any] struct {
 	rollCall    rollCall
 	// CacheInDoubt says that several cache nodes are silent, and that the others can prove no blob missing.
 	CacheInDoubt bool
-	cacheDown    bool
-	overloaded   bool // see overloadPart
-	starvedUntil time.Duration
+	cacheDown    bool          // see SetCacheDown
+	overloaded   bool          // see overloadPart
+	starvedUntil time.Duration // until when builders' silence may be due to this scheduler's own stall
 	outageEnds   time.Duration // until when builders may still feel the last outage of the cache
 
-	toWrite        []*Builder[B, P]
+	toWrite        []*Builder[B, P] // that have a message for the next Flush
 	toHangUp       []Connection
-	imageStale     []*Platform[B, P]
+	imageStale     []*Platform[B, P] // whose image is to be chosen again
 	imagesRevision uint64
 }
 

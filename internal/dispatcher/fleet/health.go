@@ -14,14 +14,17 @@ import (
 // But to a builder that is starved, every link seems slow. And an outlier stays while some step fits no other.
 const (
 	// outageEcho is how long builders get to notice that the cache is back.
+	// That is a few of their heartbeats and probes.
 	outageEcho = 3 * time.Second
 	// slowMemory is how long a builder that was slow still counts as a sign of overload, under which builders are slow by turns.
 	slowMemory = 10 * time.Second
 	// needMemory is how long an outlier stays after a step has needed it, which may have to wait for room there.
+	// Each look that finds such a step renews it, so it need only bridge the gaps between a build's steps.
 	needMemory = 10 * time.Second
 	// maxRotText bounds what a builder can put in the ledger with a finding of rot.
 	maxRotText = 1024
 	// A builder that faults gets no work for a time that doubles up to longestBackoff.
+	// A passing fault thus costs little, and a broken builder spoils only two runs a minute for each slot.
 	shortestBackoff = time.Second
 	longestBackoff  = 30 * time.Second
 )
@@ -43,7 +46,7 @@ type health struct {
 
 	backoff    time.Duration // its latest rest; 0 unless it has faulted since its last good run
 	resting    bool          // after such a fault
-	restsUntil time.Duration
+	restsUntil time.Duration // when that ends
 }
 
 // Impaired reports whether b says that it is slow, or cannot reach the cache.

@@ -26,6 +26,7 @@ const (
 	// measureInterval is the least time between two measurements for one slow builder, since each loads a link.
 	measureInterval = time.Second
 	// An answer may be lost with its stream.
+	// So it is waited for only this long, which is many times paddingSeconds.
 	paddingPatience = 30 * time.Second
 )
 

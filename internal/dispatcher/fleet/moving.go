@@ -9,8 +9,10 @@ import (
 // A builder moves to another cell only while it has no step, so no lease changes hands. It gets no work meanwhile, but
 // only for movePatience: idle slots would cost more than the loans that the move saves. The ledger's fact is the move.
 const (
+	// Most steps end within it, and it is over before the leader looks at the cells again.
 	movePatience = 8 * time.Second
 	// moveRest is how long a builder is left alone whose steps have outlasted that.
+	// It bounds the time for which such a builder gets no work to a fifteenth.
 	moveRest = 2 * time.Minute
 )
 

@@ -20,10 +20,10 @@ type Platform[B, P any] struct {
 	LastChange, ChangedFile string
 	Pools                   []*Pool[B, P]
 
-	proposed  content.Digest
-	builders  int              // connected
-	unsettled []*Builder[B, P] // whose system directories are changing
-	elsewhere []Group
+	proposed  content.Digest       // the image that this cell last asked the ledger for, or found there
+	builders  int                  // connected
+	unsettled []*Builder[B, P]     // whose system directories are changing
+	elsewhere []Group              // its builders in other cells
 	ownChange message.SystemChange // the latest in this cell
 }
 

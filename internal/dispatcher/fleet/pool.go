@@ -16,8 +16,8 @@ type Pool[B, P any] struct {
 
 	Members []*Builder[B, P]
 	Free    queue.Ranking[*Builder[B, P]] // members that can take a step now
-	Slots   int
-	Widest  int // the slots of its largest member
+	Slots   int                           // of all members
+	Widest  int                           // the slots of its largest member
 	// Elsewhere are its builders in other cells.
 	Elsewhere []Group
 	// Triable are the stragglers that have had half of their rest.
@@ -30,7 +30,7 @@ type Pool[B, P any] struct {
 	shortage    shortage      // the median of each sign
 	overload    time.Duration // for how much longer it counts as Overloaded
 
-	staffed bool
+	staffed bool         // it is in Fleet.Staffed
 	sizes   map[Size]int // the number of members of each
 	largest []Size       // those of them that no other holds
 }

@@ -19,8 +19,8 @@ const (
 type credit struct {
 	score      int           // from 0 to restingScore
 	rest       time.Duration // the latest, since its score was last 0; at most longestRest
-	restsUntil time.Duration
-	rests      bool // it gets no step
+	restsUntil time.Duration // when that ends
+	rests      bool          // it gets no step
 }
 
 // Refuted reports whether some of b's failures still count against it.

@@ -12,10 +12,13 @@ import (
 // the latter would run them twice, so at first it only gets work last.
 const (
 	// lateAfter is the silence after which a builder gets work only when the others are full.
+	// That is just over two missed heartbeats.
 	lateAfter = 600 * time.Millisecond
 	// QuietAfter is the silence after which it shows as down.
+	// That is four of them.
 	QuietAfter = time.Second
 	// silentAfter is the silence after which its steps go to others.
+	// It outlasts a few retransmissions, and bounds what a frozen builder costs a build.
 	silentAfter = 4 * time.Second
 	// While one builder in overloadPart, and at least two, have come back from QuietAfter within
 	// stallMemory, silence most likely means overload. Then it may last overloadedSilence.
@@ -26,9 +29,11 @@ const (
 	// on a leader that was too busy to speak, and is as good as silent.
 	reconnectWithin = 500 * time.Millisecond
 	// After a silence of stuckSilence, a broken stream earns no more time.
+	// So reconnectWithin cannot take the wait beyond silentAfter.
 	stuckSilence = 3 * time.Second
 
 	// A builder is starved if its machine acknowledges probes while it is silent. It then keeps the steps that it has for starvedSilence.
+	// Stalls of half a minute do pass, and taking the steps would run them twice.
 	starvedSilence = 40 * time.Second
 	// It is starved no longer once so many probes in a row go unacknowledged, or it speaks starvedMemory after the last that did not.
 	lostProbes    = 3

@@ -30,10 +30,12 @@ const (
 	// A builder is compared with its pool only for so long after a run. An idle one's record may be of other times.
 	recordLasts = 2 * time.Second
 	// latenessMemory is how long a late run counts, beyond the rest, if no other follows.
+	// It is long, so that a builder with few and long steps can collect three late ones.
 	latenessMemory = 5 * time.Minute
 
 	// fullProcessors is the part of their time from which a builder's processors make every process wait.
 	fullProcessors = 0.9
+	// overloadMemory bridges the dips between builders' samples of their processors.
 	overloadMemory = 2 * time.Second
 )
 
@@ -44,11 +46,11 @@ type punctuality struct {
 	lastRun    time.Duration // when a run last voted
 	lastLate   time.Duration // when a late one did, or 0
 	rest       time.Duration // the length of its latest; from shortestRest to longestRest
-	restsUntil time.Duration
-	outlier    bool // it is far slower than its pool
-	straggling bool // it is an outlier, and half of its pool is sound
-	limited    bool // to one step at a time
-	rests      bool // it is limited, and gets no step until restsUntil
+	restsUntil time.Duration // when that ends; 0 after a run on time
+	outlier    bool          // it is far slower than its pool
+	straggling bool          // it is an outlier, and half of its pool is sound
+	limited    bool          // to one step at a time
+	rests      bool          // it is limited, and gets no step until restsUntil
 }
 
 // provenSlow is that of a builder which the last leader took for a straggler.
@@ -86,7 +88,7 @@ func (p *punctuality) forget() {
 // A Vote is what one run has said of its builder so far.
 type Vote struct {
 	cast            bool
-	slowness, faded float64
+	slowness, faded float64 // faded is that of the builder's record when the vote was cast
 }
 
 // Judge takes the ratio of a run's time to its usual one. While the run goes on, it may raise its vote,

@@ -61,7 +61,7 @@ func (k Key) all() [3]Key {
 // A Table is ready for use when it is zero, and safe for concurrent use.
 type Table struct {
 	mu         sync.Mutex
-	young, old map[Key]Record
+	young, old map[Key]Record // each of at most one generation
 }
 
 func (t *Table) get(key Key) Record {

@@ -23,8 +23,8 @@ const (
 type Booking struct {
 	builder *Builder
 	step    *Step // as far as it is known
-	load    int64
-	builds  int // that share it; 0 once it has ended
+	load    int64 // see Step.load
+	builds  int   // that share it; 0 once it has ended
 }
 
 // Cancel ends one build's part in a booking, which may be nil.

@@ -23,28 +23,28 @@ type Builder struct {
 	Drag float64
 
 	machine    *machine // or nil
-	bit        int
-	offered    uint64
-	load       int64 // the weight of its running steps
-	bookings   int
-	bookedLoad int64
-	rate       float64 // 0 until it has been measured
+	bit        int      // its place in each set of holders; below maxBits
+	offered    uint64   // the number of the last choice for which it was a candidate
+	load       int64    // the weight of its running steps
+	bookings   int      // the steps that are expected there
+	bookedLoad int64    // and their weight
+	rate       float64  // 0 until it has been measured
 
-	bulkyRuns, bulkyBookings int
+	bulkyRuns, bulkyBookings int // see Step.bulky
 
 	stagedAt   time.Duration // when it should have done its own work for those steps
 	fetchedAt  time.Duration // when it should have all that it was told of
-	prefetches []prefetch
+	prefetches []prefetch    // that have not ended, the oldest first
 
 	warmFor     []*warmSet // the latest last
-	warmChanged bool
+	warmChanged bool       // since Warmth was last called
 }
 
 type prefetch struct {
 	serial      uint64
 	inputs      []content.Mount // nil once it is sent
 	missing     int64           // 0 unless the builder was fetching nothing else
-	sent, dueAt time.Duration
+	sent, dueAt time.Duration   // when it was, and should end
 }
 
 // Register makes a builder known.

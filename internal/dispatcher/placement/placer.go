@@ -23,10 +23,12 @@ const (
 	// maxLine bounds the steps that wait for one builder or another while slots are free elsewhere.
 	maxLine = 256
 	// fullCost is what a step is thought to lose on a builder whose other slots are all busy.
+	// It is small, so that it decides only between builders that have the same inputs.
 	fullCost = 40 * time.Millisecond
 	// meetingOdds is against two steps on one builder needing its processors at the same time.
 	meetingOdds = 4
 	// lightCrowding is what a step with small inputs loses on a core that a bulky one has.
+	// It is about what fetching a link's inputs takes, so such a step leaves unless it has more.
 	lightCrowding = 200 * time.Millisecond
 	// readingShare says how much cheaper reading large files is than fetching them. It was measured as 2.4 for files
 	// that had just come, and as 7.5 for those that had been read ahead.
@@ -40,15 +42,15 @@ type Placer struct {
 	// Elsewhere is how many builders the other cells have. The caller keeps it current.
 	Elsewhere int
 
-	now      time.Duration
-	parts    *memo.Table[*part]
-	builders int
+	now      time.Duration      // since the epoch began
+	parts    *memo.Table[*part] // at most maxParts
+	builders int                // all that were ever registered
 	machines map[uint64]*machine
 	rate     float64 // of a builder that has not been measured
 	serial   uint64  // numbers choices and prefetches
 
 	fetchers, inLine []*Builder // at a heavy prefetch, and waiting for their turn
-	due              []Prefetch
+	due              []Prefetch // to send at the next call of Due
 }
 
 // New returns a Placer that knows of no builder.

@@ -13,6 +13,7 @@ import (
 // builders' rows of the ledger, and an old one serves until a single run has brought its successor.
 const (
 	// sampleLife is how long a sample is taken to resemble what its generator writes and reads.
+	// A shorter life would make more builds pay for a renewal.
 	sampleLife = time.Hour
 	// inheritedLife is what is left of that for a sample of an earlier epoch, whose age is not known. It outlasts the
 	// recovery from a failover.
@@ -25,9 +26,9 @@ const (
 
 // A sample is what a generator has written and read. It prepares a builder for the next run.
 type sample struct {
-	file    []content.Mount
-	oldAt   time.Duration // from when a successor is welcome
-	renewAt time.Duration // from when the next run goes without it, and so offers one
+	file    []content.Mount // its recipe's text, its habit, or both
+	oldAt   time.Duration   // from when a successor is welcome
+	renewAt time.Duration   // from when the next run goes without it, and so offers one
 }
 
 // sampleOf returns a lineage's one sample, or none.

@@ -29,8 +29,8 @@ type File = content.Ref
 // A part is something that builders hold: a large file, a set of directories, or a lineage. A lineage is
 // one step in all commits. Its inputs change little from one to the next, which their digests do not show.
 type part struct {
-	holders  big.Int // a bit for each builder
-	last     *Builder
+	holders  big.Int    // a bit for each builder
+	last     *Builder   // that got it; nil if none has in this epoch
 	recent   []*Builder // if it is heavy
 	weight   int64      // as last counted; of a lineage, without its large files
 	warm     *warmSet   // of a heavy lineage
@@ -65,11 +65,11 @@ type Step struct {
 	inputs      []content.Mount
 	key         content.Digest // of its lineage
 	lineage     *part
-	directories *part // nil if it has none
-	files       []file
-	large       int64 // the weight of files
-	small       int64 // and of the other files that it names
-	lazy        bool  // see lazyShare
+	directories *part  // nil if it has none
+	files       []file // those of at least largeFile
+	large       int64  // the weight of files
+	small       int64  // and of the other files that it names
+	lazy        bool   // see lazyShare
 }
 
 // Describe looks up a step's inputs, which need not be all of them.

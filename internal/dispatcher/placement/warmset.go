@@ -15,6 +15,7 @@ const (
 	renewedAfter = 4000
 	refreshAfter = 32
 	// A lineage is in demand if its runs begin less than demandGap apart.
+	// That is several times what fetching a heavy tree takes. Rarer steps do not repay keeping it current.
 	demandGap = 10 * time.Second
 	// At least two builders and one in buildersPerWarm are kept warm, since the slots of a full
 	// pool come free in proportion to their number. Demand may raise that to one in buildersPerBusy.
@@ -31,12 +32,12 @@ type warmSet struct {
 	lineage *part
 	members []member // the freshest first
 
-	runs      int
+	runs      int // that have begun in this epoch
 	lastBegun time.Duration
 	gap       time.Duration // between runs, smoothed
 	running   time.Duration // what the latest took
-	generator bool
-	ranOn     big.Int // a bit for each builder
+	generator bool          // its steps write a recipe
+	ranOn     big.Int       // a bit for each builder
 }
 
 type member struct {

@@ -12,9 +12,9 @@ const floorPart = 10
 // A class is the users of one priority. A user's builds of another priority do not count against them here.
 type class[S Step, B any] struct {
 	users   map[string]*User[S, B]
-	waiting Ranking[*User[S, B]]
-	held    int
-	passed  int // the turns in a row that have gone to others while it was short
+	waiting Ranking[*User[S, B]] // those who have a step in line
+	held    int                  // slots, by all of them
+	passed  int                  // the turns in a row that have gone to others while it was short
 }
 
 // class returns the line of a priority. The highest comes first.

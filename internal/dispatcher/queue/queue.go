@@ -20,14 +20,14 @@ type Queue[S Step, B any] struct {
 	Slots int // the caller keeps it current
 
 	classes [wire.Urgent - wire.Batch + 1]class[S, B]
-	turns   uint64
+	turns   uint64 // numbers turns, shares and batches of claims
 }
 
 // A slotCount counts the slots that a user or a build holds.
 type slotCount struct {
 	held   int
-	kept   int // of those
-	opened uint64
+	kept   int    // of those
+	opened uint64 // its number; the older wins a tie
 	rank   int
 }
 
@@ -46,10 +46,10 @@ type User[S Step, B any] struct {
 	Name     string
 	Priority wire.Priority
 	class    *class[S, B]
-	builds   int
-	served   uint64 // its latest turn
-	waiting  Ranking[*Share[S, B]]
-	byAge    Ranking[*aged[S, B]] // the same builds
+	builds   int                   // its open shares
+	served   uint64                // its latest turn
+	waiting  Ranking[*Share[S, B]] // those of them that have a step in line
+	byAge    Ranking[*aged[S, B]]  // the same builds
 }
 
 // Before implements Ranked. The next slot goes to the user who holds the fewest, then to the one served longest ago,

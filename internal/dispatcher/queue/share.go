@@ -17,8 +17,8 @@ type Share[S Step, B any] struct {
 	queue      *Queue[S, B]
 	user       *User[S, B]
 	batches    batches[S]
-	claims     int
-	passedOver bool
+	claims     int  // in all batches, spent ones too
+	passedOver bool // see PassOver
 
 	left    int // see SetLeft
 	aged    aged[S, B]
@@ -29,7 +29,7 @@ type Share[S Step, B any] struct {
 // need has a claim from each, and runs at the best.
 type Claim[S Step] struct {
 	Step      S
-	Remaining time.Duration
+	Remaining time.Duration // from the step's start to this build's end
 }
 
 func (s *Share[S, B]) rerank() {
