@@ -54,6 +54,7 @@ A full node makes a writer wait for a minute, twice, since room may come. A shar
 | --- | --- | --- | --- |
 | at first | 451 of 1,280 | 800 of 1,280 | 542 of 548 |
 | with smaller packs | 0 of 1,280 | 647 of 1,280 | 569 of 576 |
+| again just before 0.10, on a busy machine | 0 of 1,280 | 712 of 1,280 | 604 of 610 |
 
 At first the disks filled to the last byte, and stayed so for a minute. I suspected the counts, but they were right. `--retain` mixes blobs of two lifetimes in one pack, and a pack is deleted only after its living blobs have moved. One period's pack had 80 MiB, and the reserve for that move is 20. So a pack now ends at a fortieth of its disk, which changes nothing from 10 GiB on.
 
