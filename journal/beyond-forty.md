@@ -16,7 +16,7 @@ These come from [ten schedulers on separate machines](capacity-of-schedulers.md)
 
 The last two rows divide among machines. The first two do not, and so ten schedulers were no quicker than five. At 40 builds a second an 8-core machine has five cores left for its job, and at about 110 it has none. The loop is full sooner: results come in bursts of twice the mean, and each hop of a build waits for that loop on a host.
 
-On one machine of 32 cores, with only rebuilds, a follower that did nothing else took 27 µs a step. A leader without a cell took 60 µs, at about 49,500 steps a second. That is one run: in two others the leader still had cells. The aim was 40. By the profile, finished bytes from the cells would save about 8, and the rest is messages and wake-ups. I did not build that, since the leader was never what was full.
+On one machine of 32 cores, with only rebuilds, a follower that did nothing else took 27 µs a step. A leader without a cell took 60 µs, at about 49,500 steps a second. That is one run: in two others the leader still had cells. The aim was 40. By the profile, finished bytes from the cells would save about 8, and the rest is messages and wake-ups. I did not build that, since the leader was never what was full. At d49e7ff8, three runs gave 46, 43 and 57 µs, at 45,100, 46,400 and 36,300 steps a second. [Other options of the database](recording-a-result.md#the-cost-of-following) gain nothing.
 
 ## The steps, in their order
 

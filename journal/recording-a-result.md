@@ -1,6 +1,6 @@
 # From a result to its dependent
 
-**Outcome.** On a quiet machine the hop takes 8 ms, and a result that a build waits for does not queue behind a rebuild. On separate machines it took 30 to 75 ms, most of which is seven messages in a row between crowded hosts. One queue was our own: the leader spoke to all builders at one instant. It now does that in turns.
+**Outcome.** On a quiet machine the hop takes 8 ms, and a result that a build waits for does not queue behind a rebuild. On separate machines it took 30 to 75 ms, most of which is seven messages in a row between crowded hosts. One queue was our own: the leader spoke to all builders at one instant. It now does that in turns. And one brief stall of its machine no longer makes it hand over.
 
 ## Where the time goes
 
@@ -35,9 +35,17 @@ The leader tells each builder and client twice a second that it leads. All those
 
 ## A hand-over with no fault
 
-Two elections on one farm had no fault. Only the first left a log: the leader gave way since "its link is slow". It goes by the kernel's smoothed round trip to the cache nodes, which must be over 20 ms for 1.2 s. All probes leave on one beat, so one stall of 300 ms adds 37 ms to every connection at once. The kernel forgets an eighth of that with each round trip, and a probe comes five times a second. So the verdict can come a second after the trouble has ended. That this is what happened is inferred, not reproduced.
+Two elections on one farm had no fault. Only the first left a log: the leader gave way since "its link is slow". It goes by the kernel's smoothed round trip to the cache nodes, which must be over 20 ms for 1.2 s. All probes leave on one beat, so one stall of 300 ms adds 37 ms to every connection at once. The kernel forgets an eighth of that with each round trip, and a probe comes five times a second. So the verdict can come a second after the trouble has ended.
 
-The latest probe's own time now bounds the kernel's figure. A link that is slow has slow probes, and lost packets count as before, so no real hand-over comes later.
+To reproduce that, three schedulers and three cache nodes ran in network namespaces, and `tc tbf` held up all packets to the leader for a moment, eight times. A run shows one hand-over at most, since the next leader then takes slowness for its load.
+
+| runs with a hand-over | stalls of 0.3 s | of 0.4 to 0.55 s |
+| --- | --- | --- |
+| at first | 1 of 1 | 2 of 2 |
+| the latest probe's time bounds the kernel's round trip | 0 of 1 | 2 of 2 |
+| **the leader probes every 20 ms while its probes take under half of the kernel's figure** | 0 of 1 | 0 of 3 |
+
+**The second row was a wrong guess.** TCP also sends packets again during a stall, those count as lost, and that share fades just as slowly. To bound it too would hide a lossy link, on which most probes are prompt. More probes bias nothing: they only bring both figures up to date sooner. With 30% of the leader's packets lost, it was replaced after 2.3 s at the median of 16 runs before, and after 2.1 s now. The slowest took 4.0 and 5.1 s.
 
 The second election's leader was lost with its log, and its cause is unknown. Heartbeats have a connection of their own, and pulses go on while the ledger's loop waits for its disk. The bursts of standings were the only thing that we found ahead of them. A follower now logs for how long its leader was silent.
 

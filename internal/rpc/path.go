@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"net"
@@ -19,8 +18,7 @@ import (
 // A Path is a connection that can say how slow the network under it is.
 type Path struct {
 	*grpc.ClientConn
-	socket   atomic.Pointer[socket] // of the latest connection; nil until there has been one
-	lastCall atomic.Int64           // the time.Duration that NoteCall was last given
+	socket atomic.Pointer[socket] // of the latest connection; nil until there has been one
 }
 
 // DialPath is Dial for a Path.
@@ -47,18 +45,7 @@ func dialPath(
 // plus the likely wait for a lost packet. The kernel acknowledges within 40 ms however busy a process is,
 // so load is not mistaken for a bad link.
 func (p *Path) RoundTrip() (roundTrip time.Duration) {
-	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info, Forever) })
-	return roundTrip
-}
-
-// NoteCall takes the time that the latest call took, for PresentRoundTrip.
-func (p *Path) NoteCall(took time.Duration) { p.lastCall.Store(int64(took)) }
-
-// PresentRoundTrip is RoundTrip, but the kernel's part is at most what the latest call took. The kernel forgets an
-// eighth of a delay with each round trip, so on a quiet connection one stall looks like a slow link for seconds.
-func (p *Path) PresentRoundTrip() (roundTrip time.Duration) {
-	lastCall := cmp.Or(time.Duration(p.lastCall.Load()), Forever)
-	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info, lastCall) })
+	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info) })
 	return roundTrip
 }
 
@@ -176,12 +163,11 @@ type lossMeter struct {
 	share        float64 // from 0 to 1
 }
 
-// roundTrip counts no more of the kernel's than most.
-func (m *lossMeter) roundTrip(info *tcpInfo, most time.Duration) time.Duration {
+func (m *lossMeter) roundTrip(info *tcpInfo) time.Duration {
 	if sent := float64(info.Data_segs_out - m.sent); sent > 0 {
 		latest := min(float64(info.Total_retrans-m.resent)/sent, 1)
 		m.share = latest + (m.share-latest)*math.Pow(1-lossGain, sent)
 		m.sent, m.resent = info.Data_segs_out, info.Total_retrans
 	}
-	return min(time.Duration(info.Rtt)*time.Microsecond, most) + time.Duration(m.share*float64(resendDelay))
+	return time.Duration(info.Rtt)*time.Microsecond + time.Duration(m.share*float64(resendDelay))
 }

@@ -24,27 +24,10 @@ func TestLostPacketsCountAsDelay(t *testing.T) {
 		for range phase.turns {
 			info.Data_segs_out += phase.sent
 			info.Total_retrans += phase.lost
-			got = meter.roundTrip(&info, Forever)
+			got = meter.roundTrip(&info)
 		}
 		if got < phase.least || got > phase.most {
 			t.Errorf("%s: got %v", phase.name, got)
-		}
-	}
-}
-
-func TestAPromptCallOutdatesAStallButNoLoss(t *testing.T) {
-	const call = 3 * time.Millisecond
-	for _, c := range []struct {
-		name string
-		info tcpInfo
-		want time.Duration
-	}{
-		{"a stall has passed", tcpInfo{Rtt: 40_000, Data_segs_out: 1}, call},
-		{"the peer took its time", tcpInfo{Rtt: 1000, Data_segs_out: 1}, time.Millisecond},
-		{"a packet was lost", tcpInfo{Rtt: 40_000, Data_segs_out: 1, Total_retrans: 1}, call + resendDelay/8},
-	} {
-		if got := new(lossMeter).roundTrip(&c.info, call); got != c.want {
-			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
 		}
 	}
 }

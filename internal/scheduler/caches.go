@@ -21,7 +21,7 @@ func (s *scheduler) cacheRoundTrips() (roundTrips []time.Duration) {
 	defer s.mu.Unlock()
 	for _, member := range s.roster.Members().Caches {
 		if s.caches.Report(member.Name).Answer != nil {
-			roundTrips = append(roundTrips, s.cachePaths[member.Name].PresentRoundTrip())
+			roundTrips = append(roundTrips, s.cachePaths[member.Name].RoundTrip())
 		}
 	}
 	return roundTrips
@@ -80,6 +80,18 @@ func followersPause(usual, roundTrip, took time.Duration, answered bool) time.Du
 	return usual
 }
 
+// suspectLink is half of the round trip for which a leader gives way.
+const suspectLink = 10 * time.Millisecond
+
+// leadersPause is followersPause for the leader. The kernel forgets an eighth of a delay or a loss with each round trip.
+// At the usual pace, one stall of the machine would pass for a slow link for long enough to cause a hand-over.
+func leadersPause(usual, roundTrip, took time.Duration, answered bool) time.Duration {
+	if answered && roundTrip > max(suspectLink, 2*took) {
+		return min(usual, recoveryProbeInterval)
+	}
+	return usual
+}
+
 // narrowPause is followersPause for any scheduler whose link is narrow.
 func narrowPause(usual, roundTrip, took time.Duration, answered bool) time.Duration {
 	if answered && took < emptyLink && roundTrip > fullLink {
@@ -125,12 +137,13 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 			answer = nil // so its start is never recorded, and its receipts do not count
 		}
 		took := time.Since(began)
-		connection.NoteCall(took)
 		interval := next.Answered(answer, took)
 		if rpc.IsNarrow() {
 			interval = narrowPause(interval, connection.RoundTrip(), took, answer != nil)
 		} else if t == nil {
 			interval = followersPause(interval, connection.RoundTrip(), took, answer != nil)
+		} else {
+			interval = leadersPause(interval, connection.RoundTrip(), took, answer != nil)
 		}
 		select {
 		case <-beat.After(interval):

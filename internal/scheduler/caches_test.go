@@ -27,3 +27,22 @@ func TestAFollowerSpacesItsProbesOnlyWhileItsLinkIsFull(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderProbesQuicklyWhileTheKernelRemembersAStall(t *testing.T) {
+	const usual = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		roundTrip, took time.Duration
+		answered        bool
+		want            time.Duration
+	}{
+		"a sound link":       {2 * time.Millisecond, time.Millisecond / 2, true, usual},
+		"a slow link":        {40 * time.Millisecond, 35 * time.Millisecond, true, usual},
+		"a busy cache node":  {2 * time.Millisecond, 300 * time.Millisecond, true, usual},
+		"a broken call":      {40 * time.Millisecond, time.Millisecond, false, usual},
+		"a stall has passed": {40 * time.Millisecond, 3 * time.Millisecond, true, recoveryProbeInterval},
+	} {
+		if got := leadersPause(usual, test.roundTrip, test.took, test.answered); got != test.want {
+			t.Errorf("%s: it pauses for %v, want %v", name, got, test.want)
+		}
+	}
+}
