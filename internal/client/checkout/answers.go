@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
@@ -38,11 +40,29 @@ var programInput = lazy.Regexp(`"quarry"\s*:\s*"` + recipe.ProgramReference + `"
 // Read gives a recipe of an earlier "quarry init" one more input, so that it fails if it looks for .git.
 func (f *answeringFiles) Read(ctx context.Context, name string) ([]byte, error) {
 	data, err := f.Files.Read(ctx, name)
-	f.hidesGit = f.hidesGit || bytes.Contains(data, []byte(recipe.NoGitReference))
+	f.hidesGit = f.hidesGit || mentions(data, recipe.NoGitReference)
 	if f.unasking = err == nil && isOfEarlierInit(data); f.unasking {
 		data = programInput().ReplaceAll(data, []byte(`$0, ".": "`+recipe.GitReference+`./"`))
 	}
 	return data, err
+}
+
+// searchedBytes take one thread half a millisecond. A recipe may have hundreds of megabytes.
+const searchedBytes = 4 << 20
+
+// mentions is bytes.Contains on several threads.
+func mentions(data []byte, word string) bool {
+	var found atomic.Bool
+	var searches sync.WaitGroup
+	for start := 0; start < len(data); start += searchedBytes {
+		searches.Go(func() {
+			if bytes.Contains(data[start:min(start+searchedBytes+len(word), len(data))], []byte(word)) {
+				found.Store(true)
+			}
+		})
+	}
+	searches.Wait()
+	return found.Load()
 }
 
 // isOfEarlierInit reports whether a recipe is as "quarry init" wrote it before release 0.10, which says nothing of git.
