@@ -34,3 +34,21 @@ Two smaller changes are not in those figures:
 
 - To order 24 nodes for one blob took 3.0 µs, or 140 ms for a checkout, since the sort worked out both scores for each comparison. Counting the higher scores takes 1.2 µs. Every reader and writer of the cache gains that.
 - A build with `--events` had no [head start](one-edit.md), for a reason that no longer held. It now begins to hash about 10 ms sooner.
+
+## With 24 cache nodes
+
+Those figures had three nodes. With 24 in three zones, a keyed build's client still took 110 to 150 ms more CPU than another, and its upload waited for the glance. That is in no round trip: a seventh of the client's profile was the bookkeeping of rounds.
+
+| change | its part of the profile before |
+| --- | --- |
+| A round remembers which blobs are held. It had counted all replies about all 4,096 again after each node's answer. | 8% |
+| A round orders only a blob's three owners, and the other nodes when it comes to them. That takes 0.29 µs in place of 1.3. | 6% |
+
+These are medians of 11 commands in turn, with three edits, on four busy cores that also ran the nodes:
+
+| | user CPU, ms | upload, ms |
+| --- | --- | --- |
+| no key, before; after | 441; 439 | 29; 26 |
+| a key, before; after | 597; 493 | 74; 31 |
+
+What is left is the scan: SHA-256 is 31% of the old profile and system calls 30%. Hashing several files in the lanes of one vector might halve the first, but no well-kept library does that without a server goroutine, and we write no assembly for digests.

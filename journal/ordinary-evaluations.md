@@ -32,6 +32,41 @@ Release 0.9 had built 40,000 listed steps with nothing to run in about 0.1 s, an
 
 But the *first* cached build took 0.22 to 0.30 s against 0.16 to 0.22, since it makes all the fans. Its evaluation took over 100 ms. After the third change above it took 25 ms, in one run on four cores.
 
+It is not all gone. In a later series on 32 cores, with durations × 0.002, the first cached build of `load main` took 0.110 and 0.103 s for 0.9, whose third run printed no figures, and 0.162, 0.209 and 0.126 s for ours. The host was short of processors in all but the first of 0.9's.
+In the evaluator alone, the second build of a recipe takes 50 ms, of which half is making fans, and each later one 14. Making a quarter of the fans in each build would only spread that cost, so it was not built. Two smaller causes are mended:
+
+| change | gain by itself |
+| --- | --- |
+| Fans are made in one reused draft. | 56 and 60 ms to 49 and 50 for that second build. Over a Day, 200 MB of the evaluator's 2,400 MB of garbage, and 4% of its time. |
+| A large recipe is searched for `quarry:no-git` on several threads. | One thread had taken 14 ms for each 90 MB, before the parsing began. The gain was not timed. |
+
+`load headers` took 1.02 s in one run of that series, against the 0.65 that it must keep. Sealing a quarter of that recipe takes as much CPU as in 0.9: 1.06 to 1.15 s, against 1.05 to 1.18. So the host may be the cause, but no quiet run shows that.
+
+A page is now fetched ahead only once an eighth of its steps have been begun. The libraries of a long page had passed the old threshold of 8 by themselves. That took a Day's evaluation from 14.4 and 15.1 s to 13.8 and 14.7.
+
+## A rebuild's first wants
+
+Nine of Day's builds in ten wait for a rebuild, and so for the 135 ms that its first build took from configure's result to the longest compile's want. A trace of that build's calls, with stand-ins on four busy cores, gave these times in ms for two rebuilds:
+
+| | before | after |
+| --- | --- | --- |
+| fetching and reading 487 pages of 11 MB | 54; 68 | 27; 27 |
+| walking to the 192 longest steps | 37; 19 | 8; 12 |
+| storing their 1,500 merged directories | 22; 17 | 11; 7 |
+
+The machine was calmer for the second column, as the unchanged middle row shows. So only these count as gains:
+
+| change | gain by itself |
+| --- | --- |
+| Merged directories are written without asking for marks, and up to a mebibyte without asking at all. | Two of three round trips, each to all cache nodes. |
+| A variant of a page finds its changed steps by the numbers of their references. | Comparing them in full had been 9 of the 35 ms before the first want, in the evaluator alone. |
+
+| not built | why |
+| --- | --- |
+| Send only the 16 longest paths first | A path is estimated through the first link that needs a library, which may not be the slowest. Some 80 compiles take the longest time, and any may be critical. |
+| Make the new pages from their siblings by replacing one digest, and check them by their hashes | It would save a round trip and 11 MB, perhaps 30 ms, for a guess that only an edit of a widely used input fits. |
+| Larger tables of consumers | I guessed that collisions often hide the critical step. In three seeds, the first step to miss the first wants had over 6 s of slack. |
+
 ## Half a million steps
 
 With 500,000 steps each ordinary build took 1.0 to 1.4 s, and its first want left at the end. The recipe's pages weigh about two thirds of their table. A table keeps two generations, and values that were only used again filled one as new ones do. So a generation ended in the midst of each build, and took along the pages that the next was about to use.
@@ -43,6 +78,8 @@ With 500,000 steps each ordinary build took 1.0 to 1.4 s, and its first want lef
 | **Only new values fill a generation; beyond that, forget the newest of the old** | Chosen, for pages and fans. |
 
 Such a build now takes 0.23 s, and its first want mostly leaves after 7 ms.
+
+The added wait of one edit is still untimed. `load main --steps 500000` printed nothing within four and a half minutes on 32 cores.
 
 ## The round trips of a build
 
