@@ -82,3 +82,5 @@ One cell beat eight in the first runs, so we considered dividing by load, and no
 - That result came from hosts that also evaluated, and heard of commits late. With those mended, the divided farm is the quicker one at 7 builds a second: 0.23 and 0.81 s, against 0.34 and 1.15 s. Those are single runs of different commits, and one cell was not run again.
 - In the last Day on 1,000 builders, the seven cells' loops were 1.2 busy in all. Part of that is paid once in each cell, but a single loop would have had little room for a burst.
 - A division pauses all cells. Dividing by load would do that just when the farm is busiest.
+
+We also compared one cell with seven, with five schedulers on four shared cores, in three alternating runs of `stand-in-day --part 0.14 --time-scale 0.2 --builds 120 --rate 4`. The medians were alike: 44, 60 and 34 ms with one, and 58, 34 and 29 with seven. The machine was too busy for a p99. The loops of seven took 145 to 169 µs a step in all, and the one took 69 to 90. So dividing showed no cost in latency, though a whole Day on separate machines may differ.

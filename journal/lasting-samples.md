@@ -24,6 +24,15 @@ In those seconds, the median builders' machine went from wanting 52% of its time
 
 A sample's age is not in the row, since a cell has no calendar. So an inherited one is renewed after ten minutes. A renewal costs one build the fetching of a whole tree.
 
+## What it gave
+
+This is `day --steps 6000 --source-scale 1 --time-scale 0.3 --builders 6 --slots 64 --builds 24 --rate 1 --fault kill-leader --fault-after 10s`, with real builders and a seventh of the tree. They are single runs on four cores of a busy machine, and the second has other changes too.
+
+| | before | after |
+| --- | --- | --- |
+| staging of configure in the slowest builds, ms | 475 | 43 |
+| the most that a build added, s | 0.83 | 0.40 |
+
 ## Why the cells were replaced
 
 That was no needless move. Their scheduler's host had withheld 50 to 68% of its processors for 22 s, and took about half for a minute more. No cell was moved to even out the schedulers during the Day.

@@ -148,7 +148,8 @@ func (as *assigner) leaseAs(
 	a.occupy(size.Slots)
 	as.effects.Leased = append(as.effects.Leased, t.beginRun(b, as.now))
 	as.setState(t, running)
-	if t.awaited, t.retryWaited = nil, 0; !a.isBorrowed() {
+	t.keptOff, t.askedForRetry = nil, false
+	if t.awaited = nil; !a.isBorrowed() {
 		a.placed = as.placer.Start(as.describe(t), &b.Builder)
 		as.keepWarm(t)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A step may fail because of its builder, in a way that no sandbox hides. A builder that fails steps quickly always
@@ -12,9 +13,9 @@ import (
 // failed less often, if there is one. If it passes there, that counts against the builders on which it failed.
 //
 // But batch steps must not hold up a higher priority. They cannot be stopped if they have been stopped twice, or are
-// within their part of the slots. So a builder on which only they are in the way is waited for only so long.
+// within their part of the slots. So a builder on which such steps leave no room is waited for only so long.
 
-// batchPatience is that time. Batch steps that can be stopped have long given way by then, and most others have ended.
+// batchPatience is that time. Most batch steps end within it.
 const batchPatience = 10 * time.Second
 
 func (t *task) failuresOn(b *builder) (failures int) {
@@ -30,12 +31,16 @@ func (t *task) avoids(b *builder) bool {
 	return failures > 0 && t.hasBuilderBelow(failures)
 }
 
-// hasBuilderBelow reports whether some builder that is worth waiting for has seen t fail fewer times than that.
+// mayServe reports whether b could be worth waiting for.
 // One that has lost an attempt of t is not, or t could go back and forth between it and the line for ever.
+func (t *task) mayServe(b *builder) bool {
+	return b.Size().Holds(t.size()) && !b.Sidelined() && t.lossesOn(b) == 0
+}
+
+// hasBuilderBelow reports whether some builder that is worth waiting for has seen t fail fewer times than that.
 func (t *task) hasBuilderBelow(failures int) bool {
 	serves := func(b *builder) bool {
-		return b.Size().Holds(t.size()) && !b.Sidelined() && t.failuresOn(b) < failures && t.lossesOn(b) == 0 &&
-			(t.retryWaited < batchPatience || !t.isKeptOffByBatch(b))
+		return t.mayServe(b) && t.failuresOn(b) < failures && t.keptOff[b] < batchPatience
 	}
 	for p := range t.hosts {
 		if slices.ContainsFunc(p.Members, serves) {
@@ -45,15 +50,36 @@ func (t *task) hasBuilderBelow(failures int) bool {
 	return false
 }
 
-// isKeptOffByBatch reports whether t would lack room on b even once all but its batch steps had ended.
-func (t *task) isKeptOffByBatch(b *builder) bool {
-	room := b.Room()
-	for a := range occupants(b) {
+// isKeptOffByBatch reports whether t would lack room on b even once the other steps there had ended, and the batch
+// steps that may be stopped had been.
+func (pr *preemptor) isKeptOffByBatch(t *task, b *builder) bool {
+	room, policy := b.Room(), batchPolicy{pr, b.Pool.Work.queue.Surplus(wire.Batch)}
+	var victims []*attempt
+	for _, a := range slices.Backward(slices.SortedFunc(occupants(b), compareAttempts)) {
 		if a.task == nil || a.task.aboveBatch > 0 {
 			room = room.Plus(a.size())
+		} else if policy.allows(a, victims) {
+			room, victims = room.Plus(a.size()), append(victims, a)
 		}
 	}
-	return t.aboveBatch > 0 && !t.fitsIn(b, room)
+	return !t.fitsIn(b, room)
+}
+
+// noteKeptOff adds a second to t.keptOff. It need not look beyond a builder that is as good as any, and will have room.
+func (pr *preemptor) noteKeptOff(t *task) {
+	before := t.keptOff
+	t.keptOff = map[*builder]time.Duration{}
+	for p := range t.hosts {
+		for _, b := range p.Members {
+			switch {
+			case !t.mayServe(b):
+			case pr.isKeptOffByBatch(t, b):
+				t.keptOff[b] = before[b] + time.Second
+			case t.failuresOn(b) == 0:
+				return
+			}
+		}
+	}
 }
 
 // listRetry takes a step that begins to wait.
@@ -65,25 +91,22 @@ func (bd *board) listRetry(t *task) {
 
 // reviewRetries comes once a second. If a step has given up on this cell's builders, it tries those of the others
 // before it returns to one on which it has failed.
-func (bd *board) reviewRetries() {
-	bd.retries = slices.DeleteFunc(bd.retries, func(t *task) bool {
+func (pr *preemptor) reviewRetries() {
+	pr.retries = slices.DeleteFunc(pr.retries, func(t *task) bool {
 		t.listedRetry = t.state.waiting()
 		return !t.listedRetry
 	})
-	if bd.leaderless || !bd.knowsTheFarm() { // nothing is stopped meanwhile
-		return
-	}
-	for _, t := range slices.Clone(bd.retries) {
+	for _, t := range slices.Clone(pr.retries) {
 		if t.aboveBatch == 0 {
 			continue
 		}
-		t.retryWaited += time.Second
-		switch {
-		case t.retryWaited < batchPatience || t.state != queued && t.state != reserved || t.hasUntried():
+		switch pr.noteKeptOff(t); {
+		case len(t.keptOff) == 0 || t.state != queued && t.state != reserved || t.hasUntried():
 		case t.lent && t.loan.forRetry:
-			bd.decline(t.loan)
-		case !t.lent && t.retryWaited == batchPatience && bd.hasUntriedElsewhere(t):
-			bd.ask(t, message.ForRetry)
+			pr.decline(t.loan)
+		case !t.lent && !t.askedForRetry && pr.hasUntriedElsewhere(t):
+			t.askedForRetry = true
+			pr.ask(t, message.ForRetry)
 		}
 	}
 }

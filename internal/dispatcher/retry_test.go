@@ -198,3 +198,24 @@ func TestFlakyTestsRestNoBuilder(t *testing.T) {
 		}
 	}
 }
+
+// Once the other step has ended, the batch steps in the way are stopped. So that builder can run it.
+func TestANextAttemptWaitsBehindABatchStepThatCanBeStopped(t *testing.T) {
+	f := newFarm(t)
+	sound := f.addBuilder("sound", 4)
+	f.submit("long", "u", wide("long", 2))
+	f.submitAt(wire.Batch, "ci", wants("ci 1", "ci 2")...)
+	sick := f.addBuilder("sick", 4)
+	test := testNamed("t")
+	command, _ := test.Command.Decode()
+	command.CPUs = 3
+	test.Command = command.Encode()
+	f.submit("tests", "u", test)
+	f.send(sick, failure(f.take(sick)))
+	f.pass(30 * time.Second)
+	f.wantIdle(sick)
+	f.succeed(sound)
+	if f.pass(time.Second); len(sound.aborted) != 1 {
+		t.Errorf("%d batch steps were stopped, want 1", len(sound.aborted))
+	}
+}

@@ -70,8 +70,10 @@ type task struct {
 	enqueued time.Duration // when it last began to wait for a slot
 	excused  time.Duration // when it last waited for a builder that will be back, which no_builder does not count
 
-	listedRetry bool          // it is in board.retries
-	retryWaited time.Duration // for how long a priority above batch has waited for its next attempt, in whole seconds
+	// These are for the wait for a next attempt. See retry.go.
+	listedRetry   bool                       // it is in board.retries
+	keptOff       map[*builder]time.Duration // for how long batch steps that cannot be stopped have left it no room there
+	askedForRetry bool                       // it has turned to the other cells because of that
 
 	// describe sets these three when the task first comes to the front of the line.
 	inputs     *placement.Step

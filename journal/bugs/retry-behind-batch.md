@@ -6,6 +6,8 @@ An urgent step had failed on two of three builders, so its next attempt waited f
 
 Two rules conflict here. A next attempt goes to a builder on which the step has not failed, and batch steps hold up no higher priority.
 
-**Fixed.** After 10 s, a builder on which only batch steps are in the way no longer counts as one that can run the step. The step then tries the other cells, and at last a builder on which it has failed.
+**Fixed.** After 10 s, a builder on which batch steps that cannot be stopped leave no room no longer counts as one that can run the step. The step then tries the other cells, and at last a builder on which it has failed.
 
 We did not bound the wait behind other steps. A broken builder always has a free slot, so in a busy farm it would then use up every attempt. That can now happen only if batch steps that cannot be stopped block all sound builders.
+
+The first fix took every batch step for one that cannot be stopped, since the others would have given way. A second reader showed that they do not while a normal step is also in the way of a wide one.
