@@ -37,7 +37,7 @@ Two smaller changes are not in those figures:
 
 ## With 24 cache nodes
 
-Those figures had three nodes. With 24 in three zones, a keyed build's client still took 110 to 150 ms more CPU than another, and its upload waited for the glance. That is in no round trip: a seventh of the client's profile was the bookkeeping of rounds.
+Those figures had three nodes. With 24 in three zones, a keyed build's client still took about 150 ms more CPU than another, and its upload waited for the glance. That is in no round trip: a seventh of the client's profile was the bookkeeping of rounds.
 
 | change | its part of the profile before |
 | --- | --- |
