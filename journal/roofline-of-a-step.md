@@ -70,3 +70,11 @@ Two smaller waits were the builder's. These figures are from one core, with a tr
 | | the same, in a builder's first run | 127 | 10 |
 
 The two further threads cost about 0.3 ms of CPU in each of those runs.
+
+| tried, or looked at | why it was left |
+| --- | --- |
+| Keep a jail ready for steps with an overlay, to spare them an unmount | With seven builders on three cores, links that changed their jail's kind ran a median of 10.1 ms beyond their duration, and the others 8.9. |
+| Spread the look at the system's times over some seconds | It takes one core for 0.5 s a minute, on one builder of a machine. So it meets about one critical step in a thousand. |
+| Read a link's archives ahead one by one, as each arrives | Not built. On one core it can overlap only with the wait for the network. |
+
+New profiles on four cores, at `9bacd261`, had nothing else of size. For a step of a cold build, the builder spent 0.6 ms on writing copies, 0.4 on their `stat`s, 0.35 on removing them, and 0.3 around the run. The supervisor took 0.6 ms.
