@@ -78,3 +78,19 @@ The two further threads cost about 0.3 ms of CPU in each of those runs.
 | Read a link's archives ahead one by one, as each arrives | Not built. On one core it can overlap only with the wait for the network. |
 
 New profiles on four cores, at `9bacd261`, had nothing else of size. For a step of a cold build, the builder spent 0.6 ms on writing copies, 0.4 on their `stat`s, 0.35 on removing them, and 0.3 around the run. The supervisor took 0.6 ms.
+
+## Where a cold build's slots go
+
+`load main --slots 32 --seed 4177` ran on a machine of 32 cores, with a throwaway patch that timed one step in eight. Each column is a single run, and the host was shortest of processors in the first two.
+
+| | as it is | again | no niceness | one turn for staging | eight turns, not four |
+| --- | --- | --- | --- | --- | --- |
+| the build, s | 26.7 | 25.7 | 22.8 | 22.1 | 22.4 |
+| waiting for the host, s | 35 | 87 | 19 | 6 | 13 |
+| a compile's mean, ms: loading directories | 14 | 17 | 22 | 10 | 14 |
+| fetching, and waiting for a turn | 10 | 11 | 13 | 20 | 9 |
+| writing copies | 4 | 4 | 5 | 3 | 4 |
+| in the sandbox, beyond its duration | 52 | 51 | 24 | 23 | 37 |
+
+The times follow the host more than the settings, which only move the wait from one queue to another. So none was changed. The processors were 75 to 90% busy, and all processes together took at least 12.6 ms a step, which is 15.7 s on 32 cores.
+The largest part of staging is the loading of directories, with a round trip for each level. Sending a group's merged directories with the lease would spare some of those, and is the thing to try next.
