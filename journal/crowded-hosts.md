@@ -1,6 +1,6 @@
 # Critical steps avoid crowded hosts
 
-**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder, and also processors that stay fuller than the others'. Its first form showed no gain on a farm, and the present one has not run on any.
+**Outcome.** Builders report the processor time that their machine's host withholds. A step without slack, and a booking, count that against a builder, and also processors that stay fuller than the others'. Its first form showed no gain on a farm. The present one has run in one Day, with other changes, so its own gain is not known.
 
 ## The problem
 
@@ -41,3 +41,7 @@ So wanted time picks out both kinds of bad machine, and no good one. It showed t
 Builders already reported how busy their own processors are, and a cell now keeps a mean of that over 15 s. From it comes the chance that none is free: the busy part, to the power of one more than the cores. What exceeds the pool's median by a fifth counts as stolen time does. The slow machine would have had a drag of 0.2 at first and 0.55 later, so a link of 2 s would have left it for any builder that could fetch its inputs in 0.4 to 1.1 s.
 
 The latest sample alone would not do, since a builder that fetches for a booked step is full for a moment, and would drive that step away. A farm on one machine does without this sign, since its idle builders report nothing and would seem better.
+
+## Rests in the next Day
+
+That Day, with seed 6473, rested a builder 35 times. Of those, 33 were on the two machines whose hosts took most, up to 72% of the time that they wanted. So those builders were slow indeed. A rest stops no running step, and no step got a backup.

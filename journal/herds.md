@@ -100,3 +100,7 @@ These are single runs of `stand-in-day --part 0.14 --package-scale 7 --builds 20
 | A, B and those candidates | 1.2 | 153; 263 | 12.4 |
 
 The runs differ by about as much as the last four rows do, so we kept the two changes that add no mechanism. They cost a quarter more bytes. We had feared 30 MB for each variant, but a builder that has run other links has most of the archives.
+
+In the next Day on 1,000 builders, the median build's link staged in 90 ms and stored in 60, where it had taken 156 and 97. But its last step staged in 161 ms, where it had taken 68, and that step was now the tail: it started 4.4 to 5.3 s late in three of the four slowest builds. Those were in the first large herds, when few builders had any programs. Seeds, machines and other code differ too.
+
+We did not trace that. The likely cause is the line for heavy prefetches, as above. But two of our changes may have added to it: links now fetch ahead on more builders, and a builder that is full from fetching can come to drag, and lose its booked step.
