@@ -63,3 +63,19 @@ The leader takes 90 to 135 µs for a step, where the target is 40. These machine
 ## The question for the third runs
 
 Evaluation and the collection of garbage have become cheaper since. **What is the capacity now, with five schedulers and with ten?** It is the second runs' layout, on machines that [a Day](day-on-a-farm.md#the-question-for-the-seventh-run) has finished with.
+
+## The third runs, at 9bacd261
+
+There was time only for five schedulers. They had eight drivers, seed 6474, durations × 0.1 and 450 builds at each rate. Every gate passed, no build was refused, and no evaluation was repeated.
+
+| builds a second | added p50; p99, s | steps a second offered; carried | the leader's µs a step | the busiest loop |
+| --- | --- | --- | --- | --- |
+| 7 | 0.40; 3.76 | 9,800; 8,700 | 140 | 0.28 |
+| 10 | 0.69; 2.90 | 13,800; 11,600 | 107 | 0.42 |
+| 15 | 0.57; 1.28 | 22,300; 20,100 | 82 | 0.60 |
+| 20 | 6.86; 25.1 | 29,700; 12,600 | 118 | 0.57 |
+
+By the target's measure the capacity is **under 7**, which is worse than in the second runs. These were the Day's machines, and the hosts took 21 and 20% from two of the three voters, one of which hosted cells. In the second runs they took under 5% from all but one.
+The p99 fell as the rate rose from 7 to 15, so load is not what set it. At 7 a second, the builds after the first 30 s had a p99 of 0.80 s. At 15 the figures were better than before.
+
+At 20 a second the schedulers carried far less than at 15, though no follower used more than 4.2 of its 8 cores. We do not know whether that was the hosts or the code. **We left only 4 s for listing builds, to save budget, and so got no hops at all.** That was a mistake.

@@ -224,3 +224,45 @@ Machines with the older kernel become drivers, so none has to be replaced. No ma
 So "run, beyond" falls by perhaps 50 to 100 ms along a Day's chain, and **that is no gain of the product**. Versions that run under one driver share the tool, so they still compare.
 
 If budget is left, the same machines answer one more question: [the schedulers' capacity](capacity-of-schedulers.md#the-question-for-the-third-runs).
+
+## The run at 9bacd261
+
+It had seed 6473. **Every gate passed**, for the first time in this release: 1,222,502 executions for as many steps, and the first build's 39,936 too. It ran with `--disturbed`, so we compared those counts ourselves. No run was void, no build was refused, and no cell was replaced.
+
+The 905 small builds added **1.44 s at the median, 2.67 s at p90, 4.74 s at p99 and 7.14 s at most**, against a target of 0.4 and 1. Their median total wait was 45.0 s. Of the 896 builds that waited for over 1,000 steps, four passed their bound, by up to 1.3 s.
+The run before had 1.59 and 8.6 s, and 0.8 had 1.45 and 4.72 s, with no watchers and no limits on disks. Each is one run on other machines, and the tool's sleep has changed, so we claim no gain at the median.
+
+**One machine was dropped after all.** Its host took 60% of its time, and after 150 s its builders had still not read their system. The budget allowed no longer wait, so twenty other machines each got one more builder, and 1,000 ran on 49 machines. That spared the run one bad machine. Two others that lost 37 and 63% stayed in.
+
+| means, ms | evaluate | queue | stage | run, beyond | seal | store | messages and record |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 builds around the median: configure | 48 | 6 | 186 | 25 | 8 | 0 | 36 |
+| compile | 47 | 3 | 58 | 17 | 1 | 12 | 64 |
+| archive | 1 | −1 | 29 | 13 | 15 | 76 | 65 |
+| link | 11 | −113 | 90 | 20 | 7 | 60 | 49 |
+| packaging | 2 | −2 | 161 | 12 | 0 | 7 | 65 |
+| the 9 slowest: compile | **1,881** | −487 | 38 | 10 | 0 | 14 | 87 |
+| link | 2 | −5 | 206 | 55 | 27 | 146 | 54 |
+| packaging | **600** | 50 | **1,484** | 202 | 0 | 10 | 175 |
+
+A negative queue is a step that another build had started. The client took 310 ms more.
+
+Some cures show in their own hops. The wait for the first compile to be wanted fell from 135 to 47 ms, storing configure's output from 44 to 0, and a link's staging and storing from 253 to 150. But configure's staging rose from 86 to 186 ms, and packaging's from 68 to 161. Both now read their inputs into the kernel before they start, which is probably also why no run was void. That reading used to hide in the fake tool's sleep.
+
+| finding | evidence |
+| --- | --- |
+| The leader had the worst host of the five schedulers. | The first leader gave way before the Day, after one stall, to a machine that then lost 33% of its time, and over half from 60 to 92 s. Followers found it silent for 0.65 s at 80 s. Its commits took 20 ms on average, and recording 280 ms along the median chain. A single stall has since ceased to cause a hand-over. |
+| The four slowest builds lost 1.5 to 5.3 s before packaging. | They ended at 81 to 98 s, in the first large herds and while the leader was at its worst. Most of the loss was staging. It is not traced. |
+| The next five began at 84 and 85 s, and their rebuild's compile was wanted about 3 s late. | That too falls into the leader's worst time. The p99 is the tenth slowest build, which is of the same group. |
+| The calm half misses the target too. | The 454 small builds that began after 110 s added 1.24 s at the median and 2.17 s at p99. The best build of all added 0.52 s. |
+| Builders were rested rightly. | Of 35 rests, 33 were on the two machines that lost most to their hosts. |
+
+Builders' machines were 50% busy, cache nodes' 46% and schedulers' 30%. Their hosts took another 10, 8 and 22%.
+
+**A wrong guess: that a minute is enough for builders to start.** Reading the system took 55 s on most machines and over 100 s on three, and the first `await` gave up. That cost a sixth of the budget.
+
+### What to try next
+
+- Staging is 520 ms of the median, recording 280 and the client 310. No cure of the tail alone can reach the target.
+- Let the lead go to the scheduler that loses least to its host.
+- Trace packaging's staging in the first herds, on cold builders.

@@ -163,3 +163,6 @@ These are single runs with stand-ins, of a fortieth of the steps and builders, o
 No state landed before it was built. The model had promised 0.48 of the median without speculation, which came true, and 0.3 with it, which did not. A part of a Day has few edits, so its median build probably runs little but configure and packaging, and leaves speculation nothing to gain.
 
 `stand-in-busy-day --part 0.025 --seed 7718` added 0.22 s at the median and **8.6 s at p99**, where the target is 2. The five slowest builds all waited for inherited steps, whose configure and compile had stood in line for 4.8 and 3.5 s. If CI began that rebuild at `batch`, the wait came before any engineer wanted it, and the perfect farm charges it to them all the same. We did not check that.
+
+At full size, on a quiet machine of 32 cores, `stand-in-busy-day --seed 5102` at 1c8c4f85 added 0.31 s at the median and **1.74 s at p99**, which meets the target. That is one run, at 8 builds a second, with the schedulers on 22 cores. Stopping batch steps cost 18,387 more runs beside 1,160,121.
+The four slowest builds all inherited a rebuild whose configure had stood in line for 8.7 s, until a later build began the same compiles.
