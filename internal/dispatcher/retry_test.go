@@ -9,6 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -61,6 +62,24 @@ func TestANextAttemptWaitsOnlySoLongBehindABatchStep(t *testing.T) {
 		if f.pass(3 * time.Second); len(b.running) == 1 != returns || len(other.aborted) > 0 {
 			t.Errorf("at %v, the free builder runs %d steps, and %d were stopped", priority, len(b.running), len(other.aborted))
 		}
+	}
+}
+
+func TestABrokenBuilderGetsNotAllAttemptsWhileABatchStepHoldsTheSoundOne(t *testing.T) {
+	testkit.KnownBug(t, "retry-behind-batch", "the broken builder got all attempts")
+	f := newFarm(t)
+	f.addBuilder("sound", 1)
+	f.submitAt(wire.Batch, "long", wants("long")...)
+	broken := f.addBuilder("broken", 1)
+	f.submitAt(wire.Normal, "tests", testNamed("t"))
+	for range 3 {
+		if len(broken.running) > 0 {
+			f.send(broken, failure(f.take(broken)))
+		}
+		f.pass(15 * time.Second)
+	}
+	if len(f.answers["tests"]) > 0 {
+		t.Error("the broken builder got all attempts")
 	}
 }
 

@@ -11,3 +11,5 @@ Two rules conflict here. A next attempt goes to a builder on which the step has 
 We did not bound the wait behind other steps. A broken builder always has a free slot, so in a busy farm it would then use up every attempt. That can now happen only if batch steps that cannot be stopped block all sound builders.
 
 The first fix took every batch step for one that cannot be stopped, since the others would have given way. A second reader showed that they do not while a normal step is also in the way of a wide one.
+
+`TestABrokenBuilderGetsNotAllAttemptsWhileABatchStepHoldsTheSoundOne` is marked for what the bound costs.
