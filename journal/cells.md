@@ -13,8 +13,8 @@ The leader's one loop spent 75 to 95 µs on a step, and 40 builds a second leave
 | `leader` | Admits builds, assigns them to evaluators, begins and ends epochs, and proposes all facts. | the leader's loop |
 | `owner` | Routes the wants of builds, invocations and guesses to cells. Keeps timings and failures, and gathers replies. | the leader's loop, for now |
 | `cell` | A dispatcher with its streams. Follows the ledger, and answers questions. | its own loop |
-| `cell/message` | All that passes between them. | |
-| `cell/route` | A command's hash names its cell. | |
+| `message` | All that passes between them. | |
+| `route` | A command's hash names its cell. | |
 
 The table of packages puts `dispatcher` above `leader` and `owner`, so a test fails if either imports it. Another test walks the types of the messages, and fails on a function, a channel, an interface or a hidden field.
 
@@ -125,7 +125,7 @@ Done: see [Owners beside the shards](owners.md). Still open:
 
 ### C. Pay for a rebuild once
 
-Files: `evaluator`; `leader/shard/{build,evaluation,memory,wants,wantset}.go`; `owner/wants.go`; `cell/wants.go`; `BuildUpdate` and `Delivery` in `cell/message/owner.go`; `dispatcher/{board,joining,shares,task,tasks}.go`; `dispatcher/queue`; `insight/timeline`.
+Files: `evaluator`; `evaluator/shard/{build,evaluation,memory,wants,wantset}.go`; `owner/wants.go`; `cell/wants.go`; `BuildUpdate` and `Delivery` in `message/owner.go`; `dispatcher/{board,joining,shares,task,tasks}.go`; `dispatcher/queue`; `insight/timeline`.
 
 Builds share [fans, and want them as groups](fans.md), with a mask for each build from the shard to the dispatcher. What remains:
 

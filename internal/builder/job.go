@@ -12,9 +12,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/stack"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/steplog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -165,7 +165,7 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 		disk, _ := errors.AsType[staging.SmallDiskError](err)
 		return &wire.Report{
 			Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}, Timing: timing,
-			Killed: errors.Is(err, execute.ErrKilled), Hearsay: errors.Is(err, execute.ErrUnconfirmed), SmallDisk: disk.Bytes,
+			Killed: errors.Is(err, execute.ErrKilled), ByLogAlone: errors.Is(err, execute.ErrUnconfirmed), SmallDisk: disk.Bytes,
 		}
 	}
 	report := leases.Fault(wire.Fault_CAUSE_BUILDER, err.Error())

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/beat"
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/views"
+	"github.com/quarrylabs/quarry/internal/localcache/blobs"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 

@@ -4,7 +4,7 @@ import (
 	"runtime"
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
-	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/localcache/priority"
 )
 
 // A thread that waits for a FUSE request keeps its place among GOMAXPROCS for up to 20 ms. If such threads have all

@@ -3,7 +3,7 @@ package cell
 import (
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // This file tells owners, once in each tick, what has changed in their builds.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // This file holds the owners' streams.

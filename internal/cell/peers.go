@@ -1,6 +1,6 @@
 package cell
 
-import "github.com/quarrylabs/quarry/internal/cell/message"
+import "github.com/quarrylabs/quarry/internal/message"
 
 // This file holds the streams to the other cells. A host must join only epochs that have the same routes.
 

@@ -17,8 +17,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/project"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 )
 
 type runCommand struct {

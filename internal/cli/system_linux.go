@@ -5,8 +5,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/ninja"
+	"github.com/quarrylabs/quarry/internal/restore"
 )
 
 // linuxCommands returns the commands that the client for macOS refuses.

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/enrol"
 	"github.com/quarrylabs/quarry/internal/lazy"
-	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/safe"
+	"github.com/quarrylabs/quarry/internal/steplog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

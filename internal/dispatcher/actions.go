@@ -48,7 +48,7 @@ func (bd *board) redirect(b *build, t *task, to *pool) {
 	earlier, from := len(b.answers), t.pool
 	bd.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == from && to.Holds(t.need) }, nil)
 	for _, answer := range b.answers[earlier:] {
-		answer.Refuge = to.Image
+		answer.FallbackImage = to.Image
 	}
 }
 

@@ -3,7 +3,7 @@ package dispatcher
 import (
 	"unicode/utf8"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // Recipes can name any platforms. Those that no builder has had count under the empty name, past these bounds.

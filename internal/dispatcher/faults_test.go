@@ -83,7 +83,7 @@ func TestAStepWhoseLogTellsOfAShortageWaitsForNoNeighbour(t *testing.T) {
 	f.submit("build", "ada", wants("full")...)
 	for range dispatcher.MaxKills {
 		report := failure(f.take(b))
-		report.Killed, report.Hearsay = true, true
+		report.Killed, report.ByLogAlone = true, true
 		f.send(b, report)
 	}
 	f.wantAnswers("build", step.StepFailed)

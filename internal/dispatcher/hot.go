@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/route"
+	"github.com/quarrylabs/quarry/internal/route"
 )
 
 // All steps with one command belong to one cell. Loans keep other cells' slots busy with them, but each costs that

@@ -95,7 +95,7 @@ func TestAHungryActionIsToldTheImageOfALargerBuilder(t *testing.T) {
 	f.WantAction("tool", wide("s", 1).Task, false)
 	f.flush()
 	f.runOutOfMemory(small)
-	if f.pass(10 * time.Second); len(f.answers["tool"]) != 1 || f.answers["tool"][0].Refuge != other {
+	if f.pass(10 * time.Second); len(f.answers["tool"]) != 1 || f.answers["tool"][0].FallbackImage != other {
 		t.Errorf("the action's answers are %v", f.answers["tool"])
 	}
 }
@@ -200,7 +200,7 @@ func TestLargeInputsWaitForABuilderWhoseDiskMayHoldThem(t *testing.T) {
 	refuse := func(f *farm, b *builder) {
 		for len(b.running) > 0 {
 			report := failure(f.take(b))
-			report.Killed, report.Hearsay, report.SmallDisk = true, true, gib
+			report.Killed, report.ByLogAlone, report.SmallDisk = true, true, gib
 			f.send(b, report)
 		}
 	}
@@ -232,7 +232,7 @@ func TestAGuessOfMemoryIsCutDownToABuilderWithEnoughDisk(t *testing.T) {
 	f.send(smallDisk, crowded)
 	f.pass(time.Second)
 	refusal := failure(f.take(smallDisk))
-	refusal.Killed, refusal.Hearsay, refusal.SmallDisk = true, true, gib
+	refusal.Killed, refusal.ByLogAlone, refusal.SmallDisk = true, true, gib
 	f.send(smallDisk, refusal)
 	largeDisk := f.addWithMemory("large disk", gib)
 	f.pass(time.Second)

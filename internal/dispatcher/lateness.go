@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/history"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // What a step once took is the wrong measure while similar steps are as late on other builders. Then an edit or the

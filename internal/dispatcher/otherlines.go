@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // When no cell has a slot to spare, a step that has waited may stand in another cell's line as well as in its own.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // A step may run on the builder of another cell than its own. borrow.go is the side of the home cell, and spare.go says

@@ -56,7 +56,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case a.doubted:
 		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
-	case report.GetKilled() && report.GetSmallDisk() == 0 && d.survivesKill(t, b, report.GetHearsay()):
+	case report.GetKilled() && report.GetSmallDisk() == 0 && d.survivesKill(t, b, report.GetByLogAlone()):
 		d.retryIfIdle(t)
 	default:
 		t.failedOn = append(slices.Clip(t.failedOn), b.Name)

@@ -3,7 +3,7 @@ package dispatcher
 import (
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

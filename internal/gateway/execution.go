@@ -148,8 +148,8 @@ func (e *execution) conclude(
 		e.unrecorded = err == nil
 	case len(answer.GetMissing()) > 0:
 		return nil, nil, e.listMissing(ctx, root, wire.ToRefs(answer.GetMissing()))
-	case len(answer.GetRefuge()) > 0:
-		e.caller.moveTo(&wire.PlatformImage{Platform: e.job.command.Platform, Image: answer.GetRefuge()})
+	case len(answer.GetFallbackImage()) > 0:
+		e.caller.moveTo(&wire.PlatformImage{Platform: e.job.command.Platform, Image: answer.GetFallbackImage()})
 		return nil, nil, errAgain
 	default: // the invocation's image may have no builder left
 		return nil, nil, cmp.Or(e.pin(ctx, e.caller.invocation, e.lookout.now().asked), errAgain)

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 // MarkAbsent hands the shares of cache nodes that have been silent for so long to the others, and gives a node that

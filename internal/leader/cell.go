@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
-	"github.com/quarrylabs/quarry/internal/cell/route"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/owner"
+	"github.com/quarrylabs/quarry/internal/route"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

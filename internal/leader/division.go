@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/layout"
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

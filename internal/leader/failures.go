@@ -3,8 +3,8 @@ package leader
 import (
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 

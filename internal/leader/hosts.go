@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // This file chooses the scheduler of each cell, and replaces a cell whose host serves it badly.

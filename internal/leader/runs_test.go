@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/leader/shard"
 )
 
 // threeFollowers returns a way to submit a build which then comes to rest, or else keeps a processor.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
-	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

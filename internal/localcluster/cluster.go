@@ -30,9 +30,9 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/mirror"
+	"github.com/quarrylabs/quarry/internal/restore"
 )
 
 // stopPatience is the time between SIGTERM and SIGKILL.

@@ -12,8 +12,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	ledgerdisk "github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/restore"
 )
 
 // openBackup makes sure, before anything is created, that a restore can be made. It returns nil for no path.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // This file keeps what the cells say that builds have on their builders.

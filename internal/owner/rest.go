@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // Steps of an earlier epoch, or of a superseded build, are spared until those who may want them have come to rest.

@@ -1,6 +1,6 @@
 package owner
 
-import "github.com/quarrylabs/quarry/internal/cell/route"
+import "github.com/quarrylabs/quarry/internal/route"
 
 // Reroute takes another division of the farm, which ends the streams to all cells. Connect must follow for each cell of
 // the new one.

@@ -1,7 +1,7 @@
 package owner
 
 import (
-	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 

@@ -88,8 +88,8 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 			return err
 		}
 		response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)
-		if answer.Refuge != (content.Digest{}) {
-			response.Refuge = answer.Refuge[:]
+		if answer.FallbackImage != (content.Digest{}) {
+			response.FallbackImage = answer.FallbackImage[:]
 		}
 		if response.Missing = wire.FromRefs(answer.Missing); answer.Run != nil {
 			response.Listing, response.Timing = []byte(answer.Run.Listing), wire.TimingOf(answer.Run)

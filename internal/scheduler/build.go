@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // Began implements leader.Host.

@@ -7,10 +7,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cell"
-	"github.com/quarrylabs/quarry/internal/cell/message"
-	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/owner"
+	"github.com/quarrylabs/quarry/internal/route"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )

@@ -35,12 +35,12 @@ type Audit struct {
 // An Answer ends a Want. One of Entry, Failure and Missing is set, or none if a tentative
 // rerun came to nothing, or the build has moved to another system image.
 type Answer struct {
-	ID      ID
-	Entry   *Entry // applied by the ledger, never just a builder's word
-	Failure *Failure
-	Missing []content.Ref  // inputs that the cache has lost
-	Run     *Run           // nil if this leader knows of no attempt
-	Refuge  content.Digest // in an action's empty answer: the system image of the builders that could run it
+	ID            ID
+	Entry         *Entry // applied by the ledger, never just a builder's word
+	Failure       *Failure
+	Missing       []content.Ref  // inputs that the cache has lost
+	Run           *Run           // nil if this leader knows of no attempt
+	FallbackImage content.Digest // in an action's empty answer: the system image of the builders that could run it
 }
 
 // A Run says where and when a step's latest attempt was made. Nothing is decided by its times.

@@ -834,7 +834,7 @@ type StepAnswer struct {
 	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	Missing       []*Ref                 `protobuf:"bytes,5,rep,name=missing,proto3" json:"missing,omitempty"`
 	Run           *StepRun               `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
-	Refuge        []byte                 `protobuf:"bytes,7,opt,name=refuge,proto3" json:"refuge,omitempty"`
+	FallbackImage []byte                 `protobuf:"bytes,7,opt,name=fallback_image,json=fallbackImage,proto3" json:"fallback_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,9 +911,9 @@ func (x *StepAnswer) GetRun() *StepRun {
 	return nil
 }
 
-func (x *StepAnswer) GetRefuge() []byte {
+func (x *StepAnswer) GetFallbackImage() []byte {
 	if x != nil {
-		return x.Refuge
+		return x.FallbackImage
 	}
 	return nil
 }
@@ -1476,7 +1476,7 @@ const file_cell_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x06 \x03(\v2\x18.quarry.v1.BuildActivityR\n" +
 	"activities\x12.\n" +
-	"\areplies\x18\a \x03(\v2\x14.quarry.v1.CellReplyR\areplies\"\x80\x02\n" +
+	"\areplies\x18\a \x03(\v2\x14.quarry.v1.CellReplyR\areplies\"\x8f\x02\n" +
 	"\n" +
 	"StepAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
@@ -1485,8 +1485,8 @@ const file_cell_proto_rawDesc = "" +
 	"entryIndex\x12,\n" +
 	"\afailure\x18\x04 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
 	"\amissing\x18\x05 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12$\n" +
-	"\x03run\x18\x06 \x01(\v2\x12.quarry.v1.StepRunR\x03run\x12\x16\n" +
-	"\x06refuge\x18\a \x01(\fR\x06refuge\"\x8f\x02\n" +
+	"\x03run\x18\x06 \x01(\v2\x12.quarry.v1.StepRunR\x03run\x12%\n" +
+	"\x0efallback_image\x18\a \x01(\fR\rfallbackImage\"\x8f\x02\n" +
 	"\aStepRun\x12\x18\n" +
 	"\abuilder\x18\x01 \x01(\tR\abuilder\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x14\n" +

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What an owner of builds calls on a cell's host. Package cell/message says what the fields mean.
+// What an owner of builds calls on a cell's host. Package message says what the fields mean.
 type CellsClient interface {
 	// The pieces are those of a CellName and then of CellRequests one way, and of CellAnswers the other.
 	Serve(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
@@ -57,7 +57,7 @@ type Cells_ServeClient = grpc.BidiStreamingClient[Piece, Piece]
 // All implementations must embed UnimplementedCellsServer
 // for forward compatibility.
 //
-// What an owner of builds calls on a cell's host. Package cell/message says what the fields mean.
+// What an owner of builds calls on a cell's host. Package message says what the fields mean.
 type CellsServer interface {
 	// The pieces are those of a CellName and then of CellRequests one way, and of CellAnswers the other.
 	Serve(grpc.BidiStreamingServer[Piece, Piece]) error

@@ -170,7 +170,7 @@ func (x *EvaluatorOrders) GetEnded() []uint64 {
 	return nil
 }
 
-// Where the cells are. Package cell/message says what the fields mean.
+// Where the cells are. Package message says what the fields mean.
 type CellMap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Routes        *CellTable             `protobuf:"bytes,1,opt,name=routes,proto3" json:"routes,omitempty"`

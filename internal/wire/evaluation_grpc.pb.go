@@ -27,7 +27,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What the leader calls on the other schedulers. Package leader/shard says what the fields mean.
+// What the leader calls on the other schedulers. Package evaluator/shard says what the fields mean.
 type EvaluationClient interface {
 	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
 	Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
@@ -73,7 +73,7 @@ type Evaluation_OwnClient = grpc.BidiStreamingClient[Piece, Piece]
 // All implementations must embed UnimplementedEvaluationServer
 // for forward compatibility.
 //
-// What the leader calls on the other schedulers. Package leader/shard says what the fields mean.
+// What the leader calls on the other schedulers. Package evaluator/shard says what the fields mean.
 type EvaluationServer interface {
 	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
 	Evaluate(grpc.BidiStreamingServer[Piece, Piece]) error

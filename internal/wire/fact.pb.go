@@ -1728,7 +1728,7 @@ func (x *CellPost) GetNumber() uint64 {
 	return 0
 }
 
-// Says which cell each step belongs to. See package cell/route.
+// Says which cell each step belongs to. See package route.
 type CellTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cells         uint32                 `protobuf:"varint,1,opt,name=cells,proto3" json:"cells,omitempty"`

@@ -468,10 +468,10 @@ type ActionAnswer struct {
 	Entry         *TraceEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Missing       []*Ref                 `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
-	Listing       []byte                 `protobuf:"bytes,4,opt,name=listing,proto3" json:"listing,omitempty"` // with an entry: see step.Run
-	Known         bool                   `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`    // for unless_known: the trace has an entry, so nothing was wanted
-	Refuge        []byte                 `protobuf:"bytes,6,opt,name=refuge,proto3" json:"refuge,omitempty"`   // alone: the system image of the builders that could run the action
-	Timing        *Timing                `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`   // of the run that gave the entry or the failure, if this leader has heard of it
+	Listing       []byte                 `protobuf:"bytes,4,opt,name=listing,proto3" json:"listing,omitempty"`                                  // with an entry: see step.Run
+	Known         bool                   `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`                                     // for unless_known: the trace has an entry, so nothing was wanted
+	FallbackImage []byte                 `protobuf:"bytes,6,opt,name=fallback_image,json=fallbackImage,proto3" json:"fallback_image,omitempty"` // alone: the system image of the builders that could run the action
+	Timing        *Timing                `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`                                    // of the run that gave the entry or the failure, if this leader has heard of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,9 +541,9 @@ func (x *ActionAnswer) GetKnown() bool {
 	return false
 }
 
-func (x *ActionAnswer) GetRefuge() []byte {
+func (x *ActionAnswer) GetFallbackImage() []byte {
 	if x != nil {
-		return x.Refuge
+		return x.FallbackImage
 	}
 	return nil
 }
@@ -733,14 +733,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\x12!\n" +
 	"\funless_known\x18\n" +
 	" \x01(\bR\vunlessKnown\x12/\n" +
-	"\bpriority\x18\v \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\"\x86\x02\n" +
+	"\bpriority\x18\v \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\"\x95\x02\n" +
 	"\fActionAnswer\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
 	"\amissing\x18\x03 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12\x18\n" +
 	"\alisting\x18\x04 \x01(\fR\alisting\x12\x14\n" +
-	"\x05known\x18\x05 \x01(\bR\x05known\x12\x16\n" +
-	"\x06refuge\x18\x06 \x01(\fR\x06refuge\x12)\n" +
+	"\x05known\x18\x05 \x01(\bR\x05known\x12%\n" +
+	"\x0efallback_image\x18\x06 \x01(\fR\rfallbackImage\x12)\n" +
 	"\x06timing\x18\a \x01(\v2\x11.quarry.v1.TimingR\x06timing\"J\n" +
 	"\x0eCertifyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +

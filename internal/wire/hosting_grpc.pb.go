@@ -27,7 +27,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What the leader and other cells call on a cell's host. Package cell/message says what the fields mean.
+// What the leader and other cells call on a cell's host. Package message says what the fields mean.
 // On each stream, both ends send an empty message twice a second.
 type HostingClient interface {
 	// The pieces are those of a CellAppointment and then of CellOrders one way, and of CellReports the other.
@@ -74,7 +74,7 @@ type Hosting_MeetClient = grpc.BidiStreamingClient[Piece, Piece]
 // All implementations must embed UnimplementedHostingServer
 // for forward compatibility.
 //
-// What the leader and other cells call on a cell's host. Package cell/message says what the fields mean.
+// What the leader and other cells call on a cell's host. Package message says what the fields mean.
 // On each stream, both ends send an empty message twice a second.
 type HostingServer interface {
 	// The pieces are those of a CellAppointment and then of CellOrders one way, and of CellReports the other.

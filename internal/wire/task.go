@@ -73,8 +73,8 @@ func FromAnswer(a *step.Answer) *StepAnswer {
 	if a.Entry != nil {
 		encoded.EntryIndex = a.Entry.Index
 	}
-	if a.Refuge != (step.ID{}) {
-		encoded.Refuge = a.Refuge[:]
+	if a.FallbackImage != (step.ID{}) {
+		encoded.FallbackImage = a.FallbackImage[:]
 	}
 	return encoded
 }
@@ -83,7 +83,7 @@ func FromAnswer(a *step.Answer) *StepAnswer {
 func ToAnswer(a *StepAnswer) *step.Answer {
 	answer := &step.Answer{
 		ID: ToDigest(a.GetId()), Entry: ToEntry(a.GetEntry()), Failure: ToFailure(a.GetFailure()),
-		Missing: ToRefs(a.GetMissing()), Run: ToRun(a.GetRun()), Refuge: ToDigest(a.GetRefuge()),
+		Missing: ToRefs(a.GetMissing()), Run: ToRun(a.GetRun()), FallbackImage: ToDigest(a.GetFallbackImage()),
 	}
 	if answer.Entry != nil {
 		answer.Entry.Index = a.GetEntryIndex()

@@ -1220,7 +1220,7 @@ type Report struct {
 	// The failure came of a SIGKILL, which may not have been the step's own.
 	Killed bool `protobuf:"varint,5,opt,name=killed,proto3" json:"killed,omitempty"`
 	// With killed: no signal was seen, and only the step's log tells of a shortage.
-	Hearsay    bool    `protobuf:"varint,6,opt,name=hearsay,proto3" json:"hearsay,omitempty"`
+	ByLogAlone bool    `protobuf:"varint,6,opt,name=by_log_alone,json=byLogAlone,proto3" json:"by_log_alone,omitempty"`
 	Timing     *Timing `protobuf:"bytes,70,opt,name=timing,proto3" json:"timing,omitempty"` // of a failure
 	PeakMemory int64   `protobuf:"varint,140,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
 	// The failure came of a lack of memory, which setting more aside may mend.
@@ -1313,9 +1313,9 @@ func (x *Report) GetKilled() bool {
 	return false
 }
 
-func (x *Report) GetHearsay() bool {
+func (x *Report) GetByLogAlone() bool {
 	if x != nil {
-		return x.Hearsay
+		return x.ByLogAlone
 	}
 	return false
 }
@@ -1842,14 +1842,15 @@ const file_work_proto_rawDesc = "" +
 	"\x04user\x18\xa1\x01 \x01(\fR\x04user\x12\x1b\n" +
 	"\bbackdate\x18\xa2\x01 \x01(\rR\bbackdate\x12\x1e\n" +
 	"\n" +
-	"fetch_from\x18\x84\x02 \x03(\tR\tfetchFromJ\x04\b\\\x10]\"\xcd\x03\n" +
+	"fetch_from\x18\x84\x02 \x03(\tR\tfetchFromJ\x04\b\\\x10]\"\xd5\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x12.quarry.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x05fault\x18\x04 \x01(\v2\x10.quarry.v1.FaultH\x00R\x05fault\x12\x16\n" +
-	"\x06killed\x18\x05 \x01(\bR\x06killed\x12\x18\n" +
-	"\ahearsay\x18\x06 \x01(\bR\ahearsay\x12)\n" +
+	"\x06killed\x18\x05 \x01(\bR\x06killed\x12 \n" +
+	"\fby_log_alone\x18\x06 \x01(\bR\n" +
+	"byLogAlone\x12)\n" +
 	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12 \n" +
 	"\vpeak_memory\x18\x8c\x01 \x01(\x03R\n" +
 	"peakMemory\x12#\n" +

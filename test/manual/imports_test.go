@@ -24,6 +24,7 @@ var (
 func TestImportsPointDownTheTableOfPackages(t *testing.T) {
 	tree := sourceTree(t)
 	rows := packageRows(t, tree)
+	importer := map[[2]string]string{} // by its folder and the one that it imports from
 	for _, file := range append(filesUnder(t, tree, "cmd", ".go"), filesUnder(t, tree, "internal", ".go")...) {
 		if strings.HasSuffix(file, "_test.go") {
 			continue
@@ -38,10 +39,20 @@ func TestImportsPointDownTheTableOfPackages(t *testing.T) {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
 			if row, listed := rowOf(rows, imported); ours && (!listed || row < own) {
 				t.Errorf("%s imports %s, which is not in its row of the table or below", file, imported)
+			} else if ours {
+				importer[[2]string{folderOf(file), folderOf(imported)}] = file
 			}
 		}
 	}
+	for pair, file := range importer {
+		if back, isMutual := importer[[2]string{pair[1], pair[0]}]; isMutual && pair[0] < pair[1] {
+			t.Errorf("%s and %s import each other, in %s and %s", pair[0], pair[1], file, back)
+		}
+	}
 }
+
+// folderOf returns the first two parts of a path, such as internal/cache.
+func folderOf(name string) string { return path.Join(strings.Split(name, "/")[:2]...) }
 
 func TestArchitectureNamesOnlyPlacesThatExist(t *testing.T) {
 	tree := sourceTree(t)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )

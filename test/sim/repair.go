@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/disk"
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 

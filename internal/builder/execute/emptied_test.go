@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/steplog"
 )
 
 // removeUntil removes the files of a tree as rm -r meets them, or by their names, and stops after the one named last.

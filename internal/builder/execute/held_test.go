@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
+	"github.com/quarrylabs/quarry/internal/steplog"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 

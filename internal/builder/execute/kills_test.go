@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
+	"github.com/quarrylabs/quarry/internal/steplog"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 

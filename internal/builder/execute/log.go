@@ -9,8 +9,8 @@ import (
 	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/steplog"
 )
 
 // MaxMessageBytes bounds what a failure's message holds of the end of a step's output.

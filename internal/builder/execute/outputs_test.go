@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/steplog"
 )
 
 var sample = files{"d/a": "a", "d/sub/b": "*b", "to-d": "->d", "away": "->/etc", "file": "f"}

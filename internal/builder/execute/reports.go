@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 

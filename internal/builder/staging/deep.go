@@ -6,7 +6,7 @@ package staging
 import (
 	"cmp"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 )
 
 // longestRedirect is the kernel's default bound on that path.

@@ -3,8 +3,8 @@ package staging
 import (
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 )
 
 func TestRepeatedInputsTakeTheDiskOnce(t *testing.T) {

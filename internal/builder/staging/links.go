@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
 )

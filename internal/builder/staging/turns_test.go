@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 )
 
 func TestLaterRunsOfABusyTreeDoNotKeepAnotherOffTheShelf(t *testing.T) {

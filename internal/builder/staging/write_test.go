@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/builder/priority"
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/content/contenttest"
+	"github.com/quarrylabs/quarry/internal/localcache/blobs"
+	"github.com/quarrylabs/quarry/internal/localcache/priority"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 )
 
 func TestACopyInADirectoryThatWasLeftReadOnlyIsMadeAgain(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/localcache/trees"
 )
 
 func (f *fixture) sources(directories, each, size int, salt any) *trees.Tree {

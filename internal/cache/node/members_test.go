@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache"
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

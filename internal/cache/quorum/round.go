@@ -17,8 +17,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 // firstSpares lets a round get past two bad nodes without a wait.

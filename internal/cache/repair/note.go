@@ -3,8 +3,8 @@ package repair
 import (
 	"encoding/json"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 // A savedCoverage is part of the store's format.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 // A Plan is one node's part under one list of cache nodes.

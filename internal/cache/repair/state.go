@@ -3,8 +3,8 @@ package repair
 import (
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 // State is what a node knows of its own completeness.

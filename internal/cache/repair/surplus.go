@@ -3,9 +3,9 @@ package repair
 import (
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 // A node sheds a copy that it does not own, once all three owners have vouched for theirs under its own list.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // A fleet has the builders of one cell, and a census of each other cell's. A Pool's Members, Slots and Holds are of

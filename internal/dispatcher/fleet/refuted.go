@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // A failure is refuted when its step then passes on another builder. Flaky tests do that to every builder now and

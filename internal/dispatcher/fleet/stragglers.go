@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/message"
 )
 
 // A run's slowness is the number of doublings from its usual time to its own. A builder's is the mean of its latest

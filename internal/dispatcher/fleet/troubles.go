@@ -1,6 +1,6 @@
 package fleet
 
-import "github.com/quarrylabs/quarry/internal/cell/message"
+import "github.com/quarrylabs/quarry/internal/message"
 
 // Several rules keep work from a builder that is in some trouble. Each does so only while enough builders of the whole
 // farm are free of it, and one of those is as large. This file counts them for all those rules.

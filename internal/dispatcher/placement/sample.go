@@ -52,7 +52,7 @@ func (p *Placer) TakeSample(s *Step) []content.Mount {
 func (p *Placer) Offer(s *Step, file []content.Mount) {
 	if known := s.lineage.sample; len(file) > 0 && (known == nil || p.now >= known.oldAt) {
 		p.setSample(s.lineage, file, sampleLife)
-		s.lazy = hasHabit(file)
+		s.lazy = hasReadSet(file)
 	}
 }
 
@@ -74,6 +74,6 @@ func (p *Placer) setSample(lineage *part, file []content.Mount, life time.Durati
 	}
 }
 
-func hasHabit(sample []content.Mount) bool {
+func hasReadSet(sample []content.Mount) bool {
 	return slices.ContainsFunc(sample, func(file content.Mount) bool { return file.Path == step.ReadSetName })
 }

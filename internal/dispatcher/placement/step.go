@@ -97,7 +97,7 @@ func (p *Placer) Describe(name, command string, inputs []content.Mount) *Step {
 	}
 	s.key = content.Sum(shape)
 	s.lineage = p.part(s.key)
-	s.lazy = hasHabit(p.sampleOf(s.lineage))
+	s.lazy = hasReadSet(p.sampleOf(s.lineage))
 	return s
 }
 

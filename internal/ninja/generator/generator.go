@@ -18,10 +18,10 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -112,7 +112,7 @@ func Translate(p Project) (x *Translation, err error) {
 	}
 	x.markPackers()
 	x.markKeepers()
-	x.markEncores()
+	x.markCompanions()
 	return x, nil
 }
 

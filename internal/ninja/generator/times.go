@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/lazy"
+	"github.com/quarrylabs/quarry/internal/localcache/blobs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
@@ -92,8 +92,8 @@ func (x *Translation) before(isChosen func(*unit) bool) []bool {
 	return needed
 }
 
-// markEncores follows markKeepers. Any command that is not understood may compare times, or look in ~/.cache.
-func (x *Translation) markEncores() {
+// markCompanions follows markKeepers. Any command that is not understood may compare times, or look in ~/.cache.
+func (x *Translation) markCompanions() {
 	mayAsk := func(u *unit) bool {
 		if x.plan.Edges[u.index].Phony || u.job != nil {
 			return false
@@ -109,10 +109,10 @@ func (x *Translation) markEncores() {
 			continue
 		}
 		if !u.compiles && (u.job == nil || u.job.Copies && asked[u.index]) {
-			run.Lends, run.HasEncore = run.Varies, !run.Varies
-			run.OnlyForTests = run.HasEncore && !asked[u.index]
+			run.Lends, run.HasCompanion = run.Varies, !run.Varies
+			run.OnlyForTests = run.HasCompanion && !asked[u.index]
 		}
-		run.AwaitsEncores = asked[u.index] || mayAsk(u)
+		run.AwaitsCompanions = asked[u.index] || mayAsk(u)
 		x.runs[s] = run
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/localcache/blobs"
 )
 
 // tick parts an edge's files from those before them, also for tools that compare whole seconds.

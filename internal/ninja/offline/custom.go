@@ -153,7 +153,7 @@ func (c *custom) note(needsOrder bool) error {
 		noted.Outcome = outcomeKey(changes)
 	}
 	if c.Lends {
-		err = c.writeEncore(noted, lent)
+		err = c.writeCompanion(noted, lent)
 	}
 	if noted.Start != 0 || slices.ContainsFunc(changes, func(c Change) bool { return c.Tick != 0 }) {
 		dependOnRanks()

@@ -117,13 +117,13 @@ type Run struct {
 	NamesCaches bool `json:",omitempty"`
 	// KeepsCaches hands on what the edge adds to ~/.cache, for a later edge that names it.
 	KeepsCaches bool `json:",omitempty"`
-	// Lends says that this step hands on what does not repeat, and Encore that it does nothing else: see encore.go.
-	Lends  bool `json:",omitempty"`
-	Encore bool `json:",omitempty"`
-	// OnlyForTests says that no edge waits for the encore. Tests get what it lends of ~/.cache, and need no order.
+	// Lends says that this step hands on what does not repeat, and Companion that it does nothing else: see companion.go.
+	Lends     bool `json:",omitempty"`
+	Companion bool `json:",omitempty"`
+	// OnlyForTests says that no edge waits for the companion. Tests get what it lends of ~/.cache, and need no order.
 	OnlyForTests bool `json:",omitempty"`
-	// HasEncore says that the edge has such a second step, and AwaitsEncores that it needs those of its ancestors.
-	HasEncore, AwaitsEncores bool `json:"-"`
+	// HasCompanion says that the edge has such a second step, and AwaitsCompanions that it needs those of its ancestors.
+	HasCompanion, AwaitsCompanions bool `json:"-"`
 	// Varies says that the step is not reproducible.
 	Varies bool `json:"-"`
 	// OldOutputs are the absolute paths of the outputs that are among the sources.
@@ -166,9 +166,9 @@ func restoreTree() (gone []string, err error) {
 func (r Run) do(command []string) error {
 	if r.Plain {
 		command = command[len(r.limiter()):]
-	} else if r.Encore {
-		first, err := beginEncore()
-		if err != nil || !first.needEncore() || r.OnlyForTests && first.Outcome == "" {
+	} else if r.Companion {
+		first, err := beginCompanion()
+		if err != nil || !first.needCompanion() || r.OnlyForTests && first.Outcome == "" {
 			return err
 		}
 		r.Understood = !first.NeedsOrder

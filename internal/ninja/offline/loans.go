@@ -1,7 +1,7 @@
 package offline
 
 // This file lends an edge or a test what earlier edges have added to ~/.cache. That seldom repeats, so it comes from their
-// encores, and never enters the borrower's own layer.
+// companions, and never enters the borrower's own layer.
 
 import (
 	"cmp"
@@ -51,13 +51,13 @@ type traps map[string]string
 func (p *Plan) borrow(edge int) (*borrowing, error) {
 	b := &borrowing{entries: map[Path]bool{}, traps: traps{}}
 	lenders, named := map[Path]int{}, map[Path]bool{}
-	err := p.eachEncore(edge, func(i int, noted encoreNotes) error {
+	err := p.eachCompanion(edge, func(i int, noted companionNotes) error {
 		if len(noted.Loan.Changes) == 0 {
 			return nil
 		}
 		name, ancestors := p.Edges[i].Name, p.ancestors(i)
 		for _, change := range noted.Loan.Changes {
-			entry, copied := entryOf(change.Path), filepath.Join(PartsDir, encoresDir, Key(name), string(change.Path))
+			entry, copied := entryOf(change.Path), filepath.Join(PartsDir, companionsDir, Key(name), string(change.Path))
 			b.entries[entry] = b.entries[entry] || lookAt(string(entry)) == nil
 			named[entry] = named[entry] || noted.Loan.Named
 			switch other, wasLent := lenders[change.Path]; {

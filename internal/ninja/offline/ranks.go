@@ -14,7 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
-// RanksFile is among the parts if the generator's files have an order. It has offsets like those of an encore.
+// RanksFile is among the parts if the generator's files have an order. It has offsets like those of a companion.
 const RanksFile = "ranks.json"
 
 // toolsOwn matches the files in which CMake and Meson describe the build.

@@ -82,12 +82,12 @@ type notes struct {
 	Disguised []Path `json:",omitempty"`
 	// Start is that of its clock, if it has written times down. The files that it found must then keep theirs.
 	Start int64 `json:",omitempty"`
-	// Outcome is its outcomeKey, if it has left something in ~/.cache that only its encore can hand on.
+	// Outcome is its outcomeKey, if it has left something in ~/.cache that only its companion can hand on.
 	Outcome string `json:",omitempty"`
-	// NeedsOrder says that it would leave other files with level sources, so its encore must go through a trial too.
+	// NeedsOrder says that it would leave other files with level sources, so its companion must go through a trial too.
 	NeedsOrder bool `json:",omitempty"`
 
-	encore encoreNotes
+	companion companionNotes
 }
 
 // historyOf gathers the changes of the generator and of an edge's ancestors.
@@ -98,7 +98,7 @@ func (p *Plan) historyOf(edge int) (history, error) {
 			var err error
 			if noted[i], err = p.notesOf(i, PartsDir); err != nil {
 				return nil, err
-			} else if noted[i].encore, err = p.encoreOf(i); err != nil {
+			} else if noted[i].companion, err = p.companionOf(i); err != nil {
 				return nil, err
 			}
 		}
@@ -114,7 +114,7 @@ func (p *Plan) historyOf(edge int) (history, error) {
 		return nil, err
 	}
 	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
-	start := h.add(notes{Changes: p.Generator, Start: first, encore: encoreNotes{Offsets: ranks}}, 0, "")
+	start := h.add(notes{Changes: p.Generator, Start: first, companion: companionNotes{Offsets: ranks}}, 0, "")
 	for i, needed := range ancestors {
 		if !needed {
 			continue
@@ -151,13 +151,13 @@ func (p *Plan) notesOf(edge int, parts string) (noted notes, err error) {
 
 // add returns the last whole tick that it has given to changes, which come after another.
 func (h history) add(noted notes, after int64, author string) int64 {
-	changes := slices.Concat(noted.Changes, noted.encore.Loan.Changes)
+	changes := slices.Concat(noted.Changes, noted.companion.Loan.Changes)
 	if len(changes) > 0 {
 		after += tick
 	}
 	last := after
 	for _, change := range changes {
-		offset := noted.encore.Offsets[Key(string(change.Path))]
+		offset := noted.companion.Offsets[Key(string(change.Path))]
 		if change.author = author; change.Time == nil && change.Tick == 0 {
 			change.Tick, last = after+offset, max(last, after+offset/tick*tick)
 		}

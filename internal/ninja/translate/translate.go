@@ -17,19 +17,19 @@ import (
 
 // The names of steps that are no edge's begin with a bar, which ends a path in a manifest.
 const (
-	baseStep     = "|base"
-	givenStep    = "|given"
-	coverStep    = "|cover"
-	linksStep    = "|links"
-	resultsStep  = "|results"
-	treeStep     = "|tree"
-	testsStep    = "|tests"
-	checkStep    = "|check"
-	offerPrefix  = "|offer "
-	layersPrefix = "|layers "
-	edgePrefix   = "|edge "
-	encorePrefix = "|encore "
-	clashPrefix  = "|clash "
+	baseStep        = "|base"
+	givenStep       = "|given"
+	coverStep       = "|cover"
+	linksStep       = "|links"
+	resultsStep     = "|results"
+	treeStep        = "|tree"
+	testsStep       = "|tests"
+	checkStep       = "|check"
+	offerPrefix     = "|offer "
+	layersPrefix    = "|layers "
+	edgePrefix      = "|edge "
+	companionPrefix = "|companion "
+	clashPrefix     = "|clash "
 )
 
 // stepTimeout is long, since ninja has none.

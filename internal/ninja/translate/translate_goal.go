@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 )
 
 // A Goal is what a recipe offers beyond its targets: see package goal.
@@ -36,9 +36,9 @@ func (t *Translator) addGoal(r recipeJSON, b Build) {
 			edge.Step, edge.Layer = s.Name(), "|layer "+strconv.Itoa(i)
 			r.Outputs[edge.Layer] = s.layer()
 		}
-		if b.Runs[s].HasEncore {
-			edge.Encore = "|encore " + strconv.Itoa(i)
-			r.Outputs[edge.Encore] = encoreLayer(s)
+		if b.Runs[s].HasCompanion {
+			edge.Companion = "|companion " + strconv.Itoa(i)
+			r.Outputs[edge.Companion] = companionLayer(s)
 		}
 	}
 	g.Listing, _ = json.Marshal(t.listing(b)) // neither has a field that can fail

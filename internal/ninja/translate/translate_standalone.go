@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -76,9 +76,9 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	tree.Layers = append([]string{output(baseStep)}, r.layering.stack(tree.Layers)...)
 	r.Steps[treeStep] = tree
 	addOriginals(r, b)
-	encores := t.addEncores(r, b)
+	companions := t.addCompanions(r, b)
 	offers := t.newOffering(b, r.layering)
-	t.addTests(r, b, slices.Concat(tree.Layers, encores, []string{output(checkStep)})) // the last is empty
+	t.addTests(r, b, slices.Concat(tree.Layers, companions, []string{output(checkStep)})) // the last is empty
 	hideAnswers(r, b, tree)
 	byName := map[string][]Offer{BuildOutput: {{Name: "the build directory", Path: t.Workspace.Dir}}}
 	for _, offer := range b.Offers {
@@ -115,40 +115,40 @@ func addOriginals(r recipeJSON, b Build) {
 	}
 }
 
-// addEncores gives edges their second steps, and lays what those hand on under the edges that wait for it.
+// addCompanions gives edges their second steps, and lays what those hand on under the edges that wait for it.
 // It returns the layers of all, for the tests.
-func (t *Translator) addEncores(r recipeJSON, b Build) (all []string) {
-	if !slices.ContainsFunc(b.Steps, func(s *Step) bool { return b.Runs[s].HasEncore }) {
+func (t *Translator) addCompanions(r recipeJSON, b Build) (all []string) {
+	if !slices.ContainsFunc(b.Steps, func(s *Step) bool { return b.Runs[s].HasCompanion }) {
 		return nil
 	}
 	const parts = "/" + offline.PartsMount + "/"
-	encores := newLayering(b.Steps, r.Steps, func(s *Step) string {
-		if !b.Runs[s].HasEncore {
+	companions := newLayering(b.Steps, r.Steps, func(s *Step) string {
+		if !b.Runs[s].HasCompanion {
 			return ""
 		}
-		return encoreLayer(s)
+		return companionLayer(s)
 	})
 	for i, s := range b.Steps {
-		before, run, first := encores.before(i), b.Runs[s], r.Steps[s.Name()]
-		if run.AwaitsEncores {
+		before, run, first := companions.before(i), b.Runs[s], r.Steps[s.Name()]
+		if run.AwaitsCompanions {
 			first.Layers = slices.Concat(first.Layers, before)
 		}
-		if run.HasEncore {
-			run.Lends, run.Encore = true, true
+		if run.HasCompanion {
+			run.Lends, run.Companion = true, true
 			second := *first
 			second.Run, second.Reproducible = run.Arguments(t.arguments(s)), new(false)
 			second.Inputs = map[string]string{
 				offline.PartsMount + "/" + offline.FirstNotesFile: s.layer() + parts + offline.NotesFile(run.Name),
 			}
 			maps.Copy(second.Inputs, first.Inputs)
-			r.Steps[encorePrefix+s.Name()], all = &second, append(all, encores.layer(s))
+			r.Steps[companionPrefix+s.Name()], all = &second, append(all, companions.layer(s))
 		}
 	}
-	return encores.stack(all)
+	return companions.stack(all)
 }
 
-func encoreLayer(s *Step) string {
-	return output(encorePrefix+s.Name()) + "/" + offline.PartsMount + "/" + offline.EncoreLayer
+func companionLayer(s *Step) string {
+	return output(companionPrefix+s.Name()) + "/" + offline.PartsMount + "/" + offline.CompanionLayer
 }
 
 // addLinkCheck puts the list of links out of the project into the base.

@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/lazy"
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/project"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 

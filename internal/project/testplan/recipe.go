@@ -10,11 +10,11 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/project"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 )
 
 // The names of the reports of a test's step.
@@ -51,7 +51,7 @@ func (w *writer) newStep() fields {
 // prepare adds the step that lists the tests over some edges, and returns its name.
 func (w *writer) prepare(alone offline.Alone) string {
 	name, base := "|tests over "+offline.Key(alone.Given.Text(big.MaxBase))[:12], w.project.Offer(w.graph.Base)
-	var layers, encores []string
+	var layers, companions []string
 	checked := fields{}
 	for i, edge := range w.graph.Edges {
 		if alone.Given.Bit(i) == 0 || edge.Layer == "" {
@@ -60,12 +60,12 @@ func (w *writer) prepare(alone offline.Alone) string {
 		if layers = append(layers, w.project.Offer(edge.Layer)); edge.Custom {
 			checked[offline.LayersDir+"/"+offline.Key(edge.Name)] = w.project.Offer(edge.Layer)
 		}
-		if edge.Encore != "" {
-			encores = append(encores, w.project.Offer(edge.Encore))
+		if edge.Companion != "" {
+			companions = append(companions, w.project.Offer(edge.Companion))
 		}
 	}
 	merge := func(name string, group []string) { w.steps[name] = fields{"layers": group} }
-	layers = slices.Concat([]string{base}, translate.Stack(layers, merge), translate.Stack(encores, merge))
+	layers = slices.Concat([]string{base}, translate.Stack(layers, merge), translate.Stack(companions, merge))
 	if len(checked) > 0 { // only those can write what another edge does
 		for _, part := range []string{offline.PlanFile, offline.ProgramFile} {
 			checked[offline.PartsMount+"/"+part] = base + "/" + offline.PartsMount + "/" + part

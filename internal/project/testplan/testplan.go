@@ -14,9 +14,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/project"
-	"github.com/quarrylabs/quarry/internal/project/goal"
 	"github.com/quarrylabs/quarry/internal/project/junit"
 )
 
@@ -227,7 +227,7 @@ func (p *Plan) Take(o Outcome) (void []string, err error) {
 	}
 	known := len(p.broken)
 	for _, edge := range p.graph.Edges {
-		if o.Steps[edge.Step].Failed || o.Steps["|encore "+edge.Step].Failed {
+		if o.Steps[edge.Step].Failed || o.Steps["|companion "+edge.Step].Failed {
 			p.broken = append(p.broken, edge.Name)
 		}
 	}

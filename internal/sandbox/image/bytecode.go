@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/localcache/blobs"
 )
 
 // The header, from Python 3.7 on, is four numbers: magic, flags, and the source's time and size. See PEP 552.

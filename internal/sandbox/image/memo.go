@@ -14,8 +14,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/localcache/blobs"
 )
 
 // A memo's file has memoFormat, the id of a boot, records of a stamp, a digest and its sums, and the SHA-256 of all

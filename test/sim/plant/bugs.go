@@ -51,7 +51,7 @@ var bugs = []bug{
 		storms,
 	},
 	{
-		"an entry before its bytes (one copy is enough)", "internal/cache/placement/placement.go",
+		"an entry before its bytes (one copy is enough)", "internal/membership/placement/placement.go",
 		"Quorum = 2", "Quorum = 1",
 		storms,
 	},
@@ -131,13 +131,13 @@ var bugs = []bug{
 		"TestFollowerReliesOnAReceiptThatItCannotKnowIsStale",
 	},
 	{
-		"a want that is not restated", "internal/leader/shard/restate.go",
+		"a want that is not restated", "internal/evaluator/shard/restate.go",
 		"again = append(again, unsentWant{held: w.held, remaining: time.Duration(w.remaining)})",
 		"_ = time.Duration(w.remaining)",
 		storms,
 	},
 	{
-		"an evicted build that sleeps for ever", "internal/leader/shard/build.go",
+		"an evicted build that sleeps for ever", "internal/evaluator/shard/build.go",
 		"b.answered = b.evicted; b.evicted &&", "false &&",
 		storms,
 	},
@@ -188,7 +188,7 @@ var bugs = []bug{
 		"TestSilentHolderIsWaitedFor",
 	},
 	{
-		"an evaluation that is evicted while it waits for a rerun", "internal/leader/shard/build.go",
+		"an evaluation that is evicted while it waits for a rerun", "internal/evaluator/shard/build.go",
 		"e.reran = e.reran || w.Rerun", "e.reran = false",
 		"TestChecksThatDoNotFitInMemoryTogetherAllEnd",
 	},
@@ -259,7 +259,7 @@ var bugs = []bug{
 		"TestUploadThatWaitsOutTheRetentionTimeIsRepeated",
 	},
 	{
-		"two receipts of one zone", "internal/cache/placement/placement.go",
+		"two receipts of one zone", "internal/membership/placement/placement.go",
 		"if t.byZone {", "if false {",
 		zoneStorms,
 	},
@@ -394,12 +394,12 @@ var bugs = []bug{
 		overflowStorms,
 	},
 	{
-		"pins: a list that lacks a blob", "internal/leader/shard/pins.go",
+		"pins: a list that lacks a blob", "internal/evaluator/shard/pins.go",
 		"StoreList(ctx, found.Blobs)", "StoreList(ctx, found.Blobs[1:])",
 		releaseStorms,
 	},
 	{
-		"pins: a pin that is lost for no reason", "internal/leader/shard/pins.go",
+		"pins: a pin that is lost for no reason", "internal/evaluator/shard/pins.go",
 		"r.gone || !listedWhole", "true",
 		releaseStorms,
 	},
@@ -429,7 +429,7 @@ var bugs = []bug{
 		upgradeStorms,
 	},
 	{
-		"cells: wants that a new epoch never hears of", "internal/leader/shard/shard.go",
+		"cells: wants that a new epoch never hears of", "internal/evaluator/shard/shard.go",
 		"if orders.Restate != nil {", "if false {",
 		roamingCells,
 	},
@@ -449,12 +449,12 @@ var bugs = []bug{
 		"TestBuildsLeaveADeadFollowerOfABusyLeader",
 	},
 	{
-		"cells: a message that overtakes the ledger", "internal/cell/message/inbox.go",
+		"cells: a message that overtakes the ledger", "internal/message/inbox.go",
 		" && in.held[0].applied() <= applied", "",
 		roamingCells,
 	},
 	{
-		"cells: two epochs that give the same names to leases", "internal/cell/message/epoch.go",
+		"cells: two epochs that give the same names to leases", "internal/message/epoch.go",
 		"return e.Number << serialBits", "return 0",
 		roamingCells,
 	},
@@ -494,7 +494,7 @@ var bugs = []bug{
 		"TestABuilderMovesOnlyOnceItsStepsHaveEnded",
 	},
 	{
-		"division: a spread command that stays in one cell", "internal/cell/route/route.go",
+		"division: a spread command that stays in one cell", "internal/route/route.go",
 		"	if t.Spreads(key) {", "	if false {",
 		"TestACommandThatFillsItsCellIsSpread",
 	},

@@ -2,9 +2,9 @@ package offline
 
 // This file hands on the order in which an edge wrote its files, for a later command that may ask with no sign of it.
 //
-// That order differs between runs, so it cannot be among the outputs that --check compares. The edge has an encore:
+// That order differs between runs, so it cannot be among the outputs that --check compares. The edge has a companion:
 // an unreproducible step that runs the command again if there is an order to learn, and gives only what does not
-// repeat. An edge that is unreproducible anyway is its own encore.
+// repeat. An edge that is unreproducible anyway is its own companion.
 
 import (
 	"errors"
@@ -18,54 +18,54 @@ import (
 
 // Among the parts:
 const (
-	// FirstNotesFile is an encore's input with the notes of its edge.
+	// FirstNotesFile is a companion's input with the notes of its edge.
 	FirstNotesFile = "first.json"
-	// EncoreLayer is what an encore adds to the inputs of later edges.
-	EncoreLayer = "encore"
+	// CompanionLayer is what a companion adds to the inputs of later edges.
+	CompanionLayer = "companion"
 
-	encoresDir = "encores" // for each edge, its encoreFile and what it lends of ~/.cache
-	encoreFile = "notes.json"
-	// offsetsDir has the offsets on which an edge's notes rest, for steps that wait for no encore.
+	companionsDir = "companions" // for each edge, its companionFile and what it lends of ~/.cache
+	companionFile = "notes.json"
+	// offsetsDir has the offsets on which an edge's notes rest, for steps that wait for no companion.
 	offsetsDir = "offsets"
 )
 
 // NotesFile returns where an edge's notes are among the parts.
 func NotesFile(edge string) string { return notesDir + "/" + Key(edge) }
 
-// encoreNotes are what an encore tells the edges after it.
-type encoreNotes struct {
+// companionNotes are what a companion tells the edges after it.
+type companionNotes struct {
 	Offsets map[string]int64 `json:",omitempty"` // in nanoseconds from the edge's tick, by the Key of a path
 	Loan    loan             `json:",omitzero"`
 }
 
-// needEncore reports whether these notes of a first run leave something out.
-func (n notes) needEncore() bool { return n.Start == 0 && sharesTicks(n.Changes) || n.Outcome != "" }
+// needCompanion reports whether these notes of a first run leave something out.
+func (n notes) needCompanion() bool { return n.Start == 0 && sharesTicks(n.Changes) || n.Outcome != "" }
 
-// beginEncore returns the notes of the first run.
-func beginEncore() (first notes, _ error) {
+// beginCompanion returns the notes of the first run.
+func beginCompanion() (first notes, _ error) {
 	err := readJSON(filepath.Join(PartsDir, FirstNotesFile), &first)
-	return first, errors.Join(err, os.MkdirAll(filepath.Join(PartsDir, EncoreLayer), 0o755))
+	return first, errors.Join(err, os.MkdirAll(filepath.Join(PartsDir, CompanionLayer), 0o755))
 }
 
-// writeEncore takes the notes of this run.
-func (r Run) writeEncore(noted notes, lent loan) error {
-	dir, timed := filepath.Join(PartsDir, encoresDir, Key(r.Name)), lent.Changes
-	if r.Encore {
-		first, err := beginEncore()
+// writeCompanion takes the notes of this run.
+func (r Run) writeCompanion(noted notes, lent loan) error {
+	dir, timed := filepath.Join(PartsDir, companionsDir, Key(r.Name)), lent.Changes
+	if r.Companion {
+		first, err := beginCompanion()
 		if err != nil {
 			return err
 		}
-		dir = filepath.Join(PartsDir, EncoreLayer, PartsMount, encoresDir, Key(r.Name))
+		dir = filepath.Join(PartsDir, CompanionLayer, PartsMount, companionsDir, Key(r.Name))
 		lent.Unsure = lent.Unsure || first.Outcome != noted.Outcome
 	}
-	if r.Encore || noted.Start == 0 {
+	if r.Companion || noted.Start == 0 {
 		timed = slices.Concat(timed, noted.Changes)
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	lent.Unsure = lent.Unsure || lent.copyTo(dir) != nil
-	return writeJSON(filepath.Join(dir, encoreFile), encoreNotes{offsetsOf(timed), lent})
+	return writeJSON(filepath.Join(dir, companionFile), companionNotes{offsetsOf(timed), lent})
 }
 
 // offsetsOf keeps the order of the files that have the clock's time, also for tools that compare whole seconds.
@@ -91,10 +91,10 @@ func offsetsOf(changes []Change) map[string]int64 {
 	return offsets
 }
 
-// encoreOf returns nothing for an edge that had no encore, or for which this step has not waited.
-func (p *Plan) encoreOf(edge int) (noted encoreNotes, _ error) {
+// companionOf returns nothing for an edge that had no companion, or for which this step has not waited.
+func (p *Plan) companionOf(edge int) (noted companionNotes, _ error) {
 	if e := p.Edges[edge]; !e.Plain && !e.Phony {
-		for _, file := range []string{encoresDir + "/" + Key(e.Name) + "/" + encoreFile, offsetsDir + "/" + Key(e.Name)} {
+		for _, file := range []string{companionsDir + "/" + Key(e.Name) + "/" + companionFile, offsetsDir + "/" + Key(e.Name)} {
 			if err := readJSON(filepath.Join(PartsDir, file), &noted); !errors.Is(err, fs.ErrNotExist) {
 				return noted, err
 			}
@@ -103,12 +103,12 @@ func (p *Plan) encoreOf(edge int) (noted encoreNotes, _ error) {
 	return noted, nil
 }
 
-// eachEncore visits those of an edge's ancestors, in the plan's order.
-func (p *Plan) eachEncore(edge int, visit func(int, encoreNotes) error) error {
+// eachCompanion visits those of an edge's ancestors, in the plan's order.
+func (p *Plan) eachCompanion(edge int, visit func(int, companionNotes) error) error {
 	for i, needed := range p.ancestors(edge) {
 		if !needed {
 			continue
-		} else if noted, err := p.encoreOf(i); err != nil {
+		} else if noted, err := p.companionOf(i); err != nil {
 			return err
 		} else if err := visit(i, noted); err != nil {
 			return err
@@ -119,12 +119,12 @@ func (p *Plan) eachEncore(edge int, visit func(int, encoreNotes) error) error {
 
 // passOnOffsets is for an edge that has kept or copied a tick, which means nothing without them.
 func (p *Plan) passOnOffsets(edge int) error {
-	return p.eachEncore(edge, func(i int, noted encoreNotes) error {
+	return p.eachCompanion(edge, func(i int, noted companionNotes) error {
 		if len(noted.Offsets) == 0 {
 			return nil
 		}
 		dir := filepath.Join(PartsDir, offsetsDir)
 		return errors.Join(os.MkdirAll(dir, 0o755),
-			writeJSON(filepath.Join(dir, Key(p.Edges[i].Name)), encoreNotes{Offsets: noted.Offsets}))
+			writeJSON(filepath.Join(dir, Key(p.Edges[i].Name)), companionNotes{Offsets: noted.Offsets}))
 	})
 }

@@ -100,6 +100,6 @@ type Edge struct {
 	Custom bool `json:",omitempty"`
 	// Lists says that it is a link, after which the program only writes down its tests.
 	Lists bool `json:",omitempty"`
-	// Layer and Encore are outputs of the recipe.
-	Layer, Encore string `json:",omitempty"`
+	// Layer and Companion are outputs of the recipe.
+	Layer, Companion string `json:",omitempty"`
 }

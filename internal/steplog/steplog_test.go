@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/steplog"
 )
 
 // A reader who leaves the live log at any offset gets the same from the stored one.

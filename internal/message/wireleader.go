@@ -3,7 +3,7 @@ package message
 import (
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/route"
+	"github.com/quarrylabs/quarry/internal/route"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

@@ -81,7 +81,7 @@ func TestTranslatedEdgeComparesTheGeneratorsFilesWithNoSign(t *testing.T) {
 	translated{configure: "(cd p/build; " + oldThenNew + ")", edges: chain(unseenUpdate + "new old")}.check(t)
 }
 
-func TestTranslatedEncoreBuildsOnceCollected(t *testing.T) {
+func TestTranslatedCompanionBuildsOnceCollected(t *testing.T) {
 	t.Parallel()
 	buildsOnceCollected(t, oldThenNew, unseenUpdate+"new old; grep new old")
 }

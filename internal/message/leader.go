@@ -1,7 +1,7 @@
 package message
 
 import (
-	"github.com/quarrylabs/quarry/internal/cell/route"
+	"github.com/quarrylabs/quarry/internal/route"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

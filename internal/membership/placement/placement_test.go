@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/placement"
 )
 
 func TestOrderIsEvenAndStable(t *testing.T) {
