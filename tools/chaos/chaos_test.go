@@ -168,9 +168,7 @@ var forgeries = []struct {
 	{"entry recorded again", record.WriteOnce, "the run behind", final(record.OpSteps, rewrite(func(s *record.Step) {
 		s.Recorded = s.Recorded.Add(time.Nanosecond)
 	}))},
-	{"lost entry", record.WriteOnce, "is missing from", final(record.OpTrace, func(e *record.Event) {
-		_, e.Stdout, _ = strings.Cut(e.Stdout, "\n")
-	})},
+	{"lost entry", record.WriteOnce, "is missing from", loseAnEntry()},
 	{"unflagged conflict", record.WriteOnce, "lists none of its steps", func(e *record.Event) {
 		if e.Op == record.OpConflicts {
 			e.Stdout = ""
@@ -223,6 +221,21 @@ func final(op record.Op, doctor func(*record.Event)) func(*record.Event) {
 	return func(e *record.Event) {
 		if e.Final && e.Op == op {
 			doctor(e)
+		}
+	}
+}
+
+// loseAnEntry takes one entry out of the trace after the faults. No record shows the loss of an entry that nobody has
+// seen, so it takes one that an earlier listing had.
+func loseAnEntry() func(*record.Event) {
+	var seen string
+	return func(e *record.Event) {
+		if e.Op != record.OpTrace || e.Subject != record.AllEntries {
+			return
+		} else if e.Final {
+			e.Stdout = strings.Replace(e.Stdout, seen+"\n", "", 1)
+		} else if line, _, isWhole := strings.Cut(e.Stdout, "\n"); isWhole {
+			seen = line
 		}
 	}
 }
