@@ -38,7 +38,9 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 			view.Own = view.Own.Narrowed()
 			l.inbox.post(func(r *replica.Replica) { r.Election.ExpectStalls() })
 		}
-		l.transport.Announce(fromFitness(view.Own))
+		announced := fromFitness(view.Own)
+		announced.Narrow = rpc.IsNarrow()
+		l.transport.Announce(announced)
 		if heir, reason := judge.Tick(view); heir != 0 {
 			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)
 			l.inbox.post(func(r *replica.Replica) { r.Election.GiveWay(heir) })

@@ -289,6 +289,8 @@ type PeerStatus struct {
 	Problem string
 	// SlowSync is how long a sync of its disk takes, if that is slow and another scheduler's is far quicker.
 	SlowSync time.Duration
+	// Narrow is set if another scheduler has said that heartbeats fill its link.
+	Narrow bool
 }
 
 // Peers describes every scheduler, this one included, in the order of the members.
@@ -302,7 +304,10 @@ func (l *Ledger) Peers() []PeerStatus {
 			peer.Up, peer.Synced, disk = true, l.Synced(), l.disk.read()
 		}
 		disks = append(disks, disk)
-		statuses = append(statuses, PeerStatus{Name: peer.Name, State: peer.State, Up: peer.Up, Synced: peer.Synced, Problem: (*l.problems.Load())[peer.Name]})
+		statuses = append(statuses, PeerStatus{
+			Name: peer.Name, State: peer.State, Up: peer.Up, Synced: peer.Synced,
+			Problem: (*l.problems.Load())[peer.Name], Narrow: peer.Fitness.GetNarrow(),
+		})
 	}
 	for i, disk := range disks {
 		if slices.ContainsFunc(disks, disk.SlowerThan) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cell"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/message"
 	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/route"
@@ -32,11 +33,15 @@ func (s *scheduler) cellHosts() (names []string) {
 		return nil
 	}
 	for _, peer := range s.ledger.Peers() {
-		if peer.Name != s.config.Name && peer.Up && peer.Synced && peer.SlowSync == 0 {
+		if peer.Name != s.config.Name && isFitToHost(peer) {
 			names = append(names, peer.Name)
 		}
 	}
 	return names
+}
+
+func isFitToHost(peer ledger.PeerStatus) bool {
+	return peer.Up && peer.Synced && peer.SlowSync == 0 && !peer.Narrow
 }
 
 // unheardSchedulers is a cell's Config.Unheard.

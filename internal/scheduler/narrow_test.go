@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
@@ -29,4 +30,12 @@ func TestABuildersSilenceIsExcusedOnlyBehindANarrowLinkAndNotForEver(t *testing.
 		heard.raise()
 		expect("after a word", true)
 	})
+}
+
+func TestASchedulerBehindANarrowLinkGetsNoCell(t *testing.T) {
+	for _, narrow := range []bool{false, true} {
+		if fit := isFitToHost(ledger.PeerStatus{Up: true, Synced: true, Narrow: narrow}); fit == narrow {
+			t.Errorf("narrow: %v, and fit: %v", narrow, fit)
+		}
+	}
 }

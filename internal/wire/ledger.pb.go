@@ -780,6 +780,7 @@ type Fitness struct {
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                             // its time of day, in Unix seconds, or 0 from release 0.8
 	Sync          int64                  `protobuf:"varint,9,opt,name=sync,proto3" json:"sync,omitempty"`                               // nanoseconds that a sync of its disk has lately taken, or 0 from release 0.9
 	SlowDisk      bool                   `protobuf:"varint,10,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	Narrow        bool                   `protobuf:"varint,11,opt,name=narrow,proto3" json:"narrow,omitempty"` // as in Standing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +881,13 @@ func (x *Fitness) GetSync() int64 {
 func (x *Fitness) GetSlowDisk() bool {
 	if x != nil {
 		return x.SlowDisk
+	}
+	return false
+}
+
+func (x *Fitness) GetNarrow() bool {
+	if x != nil {
+		return x.Narrow
 	}
 	return false
 }
@@ -1384,7 +1392,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04kind\":\n" +
 	"\x0ePackedMessages\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x83\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9b\x02\n" +
 	"\aFitness\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x16\n" +
@@ -1397,7 +1405,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04sync\x18\t \x01(\x03R\x04sync\x12\x1b\n" +
 	"\tslow_disk\x18\n" +
-	" \x01(\bR\bslowDisk\"B\n" +
+	" \x01(\bR\bslowDisk\x12\x16\n" +
+	"\x06narrow\x18\v \x01(\bR\x06narrow\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe2\x04\n" +
 	"\fPeerStanding\x12 \n" +

@@ -81,4 +81,5 @@
 | [In cells of one or two slots, shares miss the tenth](../shares-of-tiny-cells.md) | open |
 | [Guessed steps use only the spare slots of their own cell](../guesses-stay-in-their-cell.md) | open |
 | [With several cells, a step failed for memory that another builder had](../memory-across-cells.md) | fixed |
+| [Cells returned to followers behind narrow links](../cells-on-narrow-links.md) | Such a follower says so, and gets no cell. |
 | [A next attempt waited behind batch steps](../retry-behind-batch.md) | It waits for such a builder for 10 s. |
