@@ -75,7 +75,7 @@ func TestTranslationRunsOnlyWhatAnEditReaches(t *testing.T) {
 		{"echo 'int longer;' >>p/a.c", "a.o, |offer list"},
 		{"echo '/* a comment */' >>p/in.h", "a.o, made.h, |check, |offer list"},
 		{"rm ../quarry; (cat '" + harness.Program(t) + "'; echo) >../quarry; chmod +x ../quarry",
-			"list, made.h, observed, |check, |companion made.h, |links, |offer list"},
+			"list, made.h, observed, |check, |encore made.h, |links, |offer list"},
 	} {
 		w.Shell("cd work; " + turn[0])
 		equal(t, "steps after "+turn[0], ranOf(w, w.Build("build.json^observed"), ""), turn[1])

@@ -28,7 +28,7 @@ const (
 	offerPrefix     = "|offer "
 	layersPrefix    = "|layers "
 	edgePrefix      = "|edge "
-	companionPrefix = "|companion "
+	companionPrefix = "|encore "
 	clashPrefix     = "|clash "
 )
 

@@ -37,7 +37,7 @@ func (t *Translator) addGoal(r recipeJSON, b Build) {
 			r.Outputs[edge.Layer] = s.layer()
 		}
 		if b.Runs[s].HasCompanion {
-			edge.Companion = "|companion " + strconv.Itoa(i)
+			edge.Companion = "|encore " + strconv.Itoa(i)
 			r.Outputs[edge.Companion] = companionLayer(s)
 		}
 	}

@@ -227,7 +227,7 @@ func (p *Plan) Take(o Outcome) (void []string, err error) {
 	}
 	known := len(p.broken)
 	for _, edge := range p.graph.Edges {
-		if o.Steps[edge.Step].Failed || o.Steps["|companion "+edge.Step].Failed {
+		if o.Steps[edge.Step].Failed || o.Steps["|encore "+edge.Step].Failed {
 			p.broken = append(p.broken, edge.Name)
 		}
 	}
