@@ -47,6 +47,13 @@ Release 0.10 divides the farm into cells, moves builds' owners off the leader, a
 - The rule on shares fires with three users on three builders of one slot, in three cells: they held 0.65, 1.18 and 1.08 slots. With twelve slots it passes.
 - Four bugs planted in the ledger's rule for keys were caught by the simulator at seeds 1, 4, 10 and 16. One of them needs two retries in one batch of facts.
 
+## What `--history` found
+
+Both came in one run of 99 faults and 676 builds, and neither is fixed or has a test. Their causes are read from the code and the times, and are not proved.
+
+- **A user's slot time fell from 26 to 25 s.** The first answer took 7 s, and its leader was then lost. `Usage` stores the open page and only then reads the figures, so a sample that is taken in between is told and not kept. Reading first should mend it.
+- **`flaky` counted 22 of 23 steps that passed at a later attempt.** The last of them passed 4 s before two changes of leader, which were 1.2 s apart. `salvageRuns` tells the ledger that a build is counted before it evaluates that build, so that no later leader tries again. A leader that is lost in between loses the build's runs.
+
 ## Wrong guesses
 
 - I expected the trouble in divisions under load, and in brief builds beside longer ones. Neither gave any. What failed were rules that a cell applies to its own builders alone: the 30 s, the place of an audit, and an urgent step's wait in a cell where nothing ends.

@@ -136,6 +136,10 @@ After a loss of all power, one scheduler and one cache node stay down. The two s
 Its bytes cannot be proved missing, so the build waits the documented 60 s, and fails with `cache_unavailable` 0.5 s after the test's limit. It would have ended within it, but its evaluation began again and repeated that rerun,
 because the leader [took the wait for a stall](bugs/unflagged-reruns.md).
 
+## A storm with more work than time
+
+`-run StormsOfSharedRebuilds -from 7420027034 -seeds 1` fails at ec92195a, since three builds have not ended two minutes after the faults. Nothing hangs. The seed draws one builder with one slot, steps of up to 0.8 s, and large builds. That slot starts 301 runs of 298 steps, never more than 0.81 s apart, and the builds are in line for it at the end. The limit takes no account of the work that a seed draws. We left it as it is.
+
 ## What a run costs
 
 Half of all bytes that the storms allocated were the tables of a memo of 1 GiB, made at each start of a scheduler. With 32 MiB, a collector that runs a quarter as often, and a smaller buffer for a pack's tail, the same seeds took 22.1 s of CPU in place of 27.7 (`-run 'Storms($|Of)' -from 42000000 -seeds 24`, one run each, on a busy machine; the three were not measured apart).
