@@ -49,9 +49,9 @@ Release 0.10 divides the farm into cells, moves builds' owners off the leader, a
 
 ## What `--history` found
 
-Both came in one run of 99 faults and 676 builds, and neither is fixed or has a test. Their causes are read from the code and the times, and are not proved.
+Both came in one run of 99 faults and 676 builds, and neither has a test of its own. Their causes are read from the code and the times, and are not proved.
 
-- **A user's slot time fell from 26 to 25 s.** The first answer took 7 s, and its leader was then lost. `Usage` stores the open page and only then reads the figures, so a sample that is taken in between is told and not kept. Reading first should mend it.
+- **A user's slot time fell from 26 to 25 s.** The first answer took 7 s, and its leader was then lost. `Usage` stores the open page and only then reads the figures, so a page that is closed in between is told and not kept. It now holds the lock on closing pages until it has read them.
 - **`flaky` counted 22 of 23 steps that passed at a later attempt.** The last of them passed 4 s before two changes of leader, which were 1.2 s apart. `salvageRuns` tells the ledger that a build is counted before it evaluates that build, so that no later leader tries again. A leader that is lost in between loses the build's runs.
 
 ## Wrong guesses

@@ -80,7 +80,7 @@ func (t *term) salvageRuns(record *wire.Build) {
 	ctx, cancel := context.WithTimeout(t.ctx, timingsPatience)
 	defer cancel()
 	timings := new(wire.BuildTimeline)
-	if t.keepUsage(false) == nil && t.finishedTimeline(ctx, record, timings) == nil {
+	if t.keepUsage() == nil && t.finishedTimeline(ctx, record, timings) == nil {
 		t.usage.Ran(record, usage.Condense(record, timings.GetSpans(), t.isRecorded))
 	}
 }
@@ -104,14 +104,19 @@ func (t *term) sampleUsage() {
 		if err == nil {
 			t.usage.Sample(now, now.Sub(last), snapshot, labelsOf)
 		}
-		last, _ = now, t.keepUsage(false) // that fails only when the term ends
+		last, _ = now, t.keepUsage() // that fails only when the term ends
 	}
 }
 
-// keepUsage closes the open page if that is due, or if early is set, and returns once the ledger has it.
-func (t *term) keepUsage(early bool) error {
+// keepUsage closes the open page if that is due, and returns once the ledger has it.
+func (t *term) keepUsage() error {
 	t.usage.closing.Lock()
 	defer t.usage.closing.Unlock()
+	return t.closePage(false)
+}
+
+// closePage is keepUsage for one who holds the lock. With early, the page need not be due.
+func (t *term) closePage(early bool) error {
 	state := t.ledger.State()
 	changes, number := t.usage.Close(t.moment(), state.Retention(), early)
 	if changes == nil {
@@ -138,7 +143,10 @@ func (s *scheduler) Usage(ctx context.Context, request *wire.UsageRequest) (answ
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := t.keepUsage(true); err != nil { // so that the next leader knows all that this one tells
+		// The next leader must know all that this one tells, so no further page may close before the answer is read.
+		t.usage.closing.Lock()
+		defer t.usage.closing.Unlock()
+		if err := t.closePage(true); err != nil {
 			return err
 		}
 		answer = t.usage.Since(time.Now(), window, int(request.GetRows()))

@@ -99,7 +99,8 @@ func TestAWaitSaysWhoHoldsTheSlots(t *testing.T) {
 	w.Detach("--user=bob", w.WriteRecipe("hog.json", hog))
 	harness.Await(t, "bob to hold every slot", func() bool { return len(gate.Waiting()) == 8 })
 	const path = "src/a/rather/long/path/to/the/source/of/the/step/that/has/to/wait/main.cc.o"
-	id := w.Detach("--user=ada", w.WriteRecipe("small.json", harness.Recipe{
+	// At a lower priority, it has none of bob's steps stopped, however long the browser takes.
+	id := w.Detach("--user=ada", "--priority=batch", w.WriteRecipe("small.json", harness.Recipe{
 		Steps: harness.Steps{path: harness.Shell("touch out", nil)}, Outputs: harness.Names{"out": path + "^out"},
 	}))
 
