@@ -15,8 +15,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/gobuild"
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/project/junit"

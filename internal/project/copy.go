@@ -19,7 +19,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 

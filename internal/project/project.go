@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/gobuild"
 	"github.com/quarrylabs/quarry/internal/lazy"
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )

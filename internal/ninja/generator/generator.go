@@ -16,9 +16,9 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"

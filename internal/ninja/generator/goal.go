@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"

@@ -15,7 +15,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 )
 

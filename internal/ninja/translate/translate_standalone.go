@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/quarrylabs/quarry/internal/ninja/goal"
+	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
