@@ -1,6 +1,6 @@
 # More builds than the schedulers can carry
 
-**Outcome.** When work has waited 0.5 s inside busy schedulers for over 2 s, admission keeps to a window of unfinished builds. An overloaded follower keeps its builds. The schedulers then go on at full speed, but accepted builds still wait far longer than the 5 s that is the aim. No quiet machine has measured this.
+**Outcome.** When work has waited 0.5 s inside busy schedulers for over 2 s, admission keeps to a window of unfinished builds. An overloaded follower keeps its builds. That was enough in short runs. But [five minutes at full size](#five-minutes-at-full-size) still took the schedulers to two thirds of their speed, and they did not recover in time.
 
 ## The problem
 
@@ -71,3 +71,21 @@ A client gave its whole handshake 5 s, of which its own wait for a processor was
 ## A paused leader
 
 With three cells, a paused leader cost the builds in flight 2.3 and 2.7 s. It is replaced after 0.6 s of silence, but counted as up for 0.9 s. So it was the scheduler with the fewest cells, and could be given its own again. Now a scheduler that has been silent for half a second gets no cell, and loses those that it has after 0.7 s. The same run then gave 0.67 s. That had 42 builds in flight, with stand-ins on shared cores. With 224 in flight and one cell, a killed leader gave a p99 of 1.8 s. Nobody has tried 2,000.
+
+## Five minutes at full size
+
+This is one run at f9ead367, on a machine of 32 cores. Three schedulers had four cores each, and the stand-ins the other twenty. An earlier run had a p99 of 1.03 s at 9 builds a second, so we took 8 for the capacity.
+
+    load stand-in-overload --pin 0-3,4-7,8-11 --time-scale 0.2 --rate 8 --builds 4800 --timeout 150s --seed 5103
+
+The host was short of processors, and the part at 8 a second already had a p99 of 5.6 s. It passed its gates, and carried 9,400 steps a second.
+
+| time into the overload, s | builds in flight | steps a second |
+| --- | --- | --- |
+| 10 to 75 | from 130 to 750 | 11,000 to 18,000 |
+| 80 to 130 | up to 1,220 | 7,000 to 12,000 |
+| 135 to 300 | about 1,230 | 3,000 to 9,400, and 6,000 on average |
+| 300 to 414, after its end | from 1,240 down to 1,100 | about 7,500 |
+
+So the schedulers still carry less when more is offered. Admission let in over a minute and a half of work before it held the number in flight, and that number then hardly fell. At the end a follower's ledger loop was always busy. We did not trace why the window came so late.
+Our time ran out, and we stopped the run 114 s after the overload's end. So its gates are unchecked, and its waits unknown.

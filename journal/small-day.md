@@ -41,3 +41,24 @@ The host was short of processors in the third run of each, and in the second of 
 Between the two programs the whole way of running a step was replaced, for the sake of right answers, and nothing was tuned. The median p99 fell from 9.5 to 2.6 s, and a builder's CPU for a step by a third.
 The parts of that change were not measured apart here. The schedulers' CPU for a step rose by about 30% in all three pairs, and the cause is not known.
 Of 0.7's tail, much lay at the client's exit: up to 9.7 s, against 1.5 s. That was not looked into. Three of the six runs waited 440 to 920 s in all for the host's processors, so only the first pair is clean.
+
+## The last two comparisons with 0.9
+
+Each had three alternating runs under one driver, on a machine of 32 cores. This one was at 4fb7dbb1, with seed 4177, and the host was short of processors only in the first pair.
+
+| workload | 0.9 | 0.10 | target |
+| --- | --- | --- | --- |
+| `small-day`: added p50, s | 0.355; 0.247; 0.237 | 0.208; 0.211; 0.206 | 0.15: **missed** |
+| added p99, s | 0.526; 0.350; 0.352 | 0.378; 0.367; 0.280 | 0.4: met |
+| `main`: cold, s | 34.5; 30.9; 30.7 | 32.8; 23.4; 23.4 | 20: **missed** |
+| one edit of a comment, added s | 0.190; 0.129; 0.148 | 0.159; 0.147; 0.150 | |
+| one edit of code, added s | 0.242; 0.191; 0.190 | 0.236; 0.218; 0.175 | 0.13: **missed** |
+| nothing to run, s | 0.151; 0.099; 0.142 | 0.150; 0.187; 0.170 | |
+| `listed`, a new client, the worst of three: nothing to run, s | 0.178; 0.177; 0.169 | 0.163; 0.161; 0.176 | 0.2: met |
+| one file changed, s | 0.260; 0.297; 0.243 | 0.203; 0.267; 0.248 | 0.3: met |
+| `trivial`, steps a second | 4,221; 4,637; 4,415 | 5,014; 4,952; 4,931 | 7,000: **missed** |
+| `chain --steps 400`, ms a hop | 8.9; 8.1; 7.4 | 7.3; 6.9; 7.1 | 5: **missed** |
+
+[The last one](../docs/performance.md#one-machine) was at 69a198bd. In five of its six runs, the processors waited 580 to 1,100 s in all for the host, and in the calm one 16 s. The first Small Day of 0.9 ran 3,052 executions for 3,006 steps in its first build, and so has no figure. There was no time to repeat the series, nor for a Small Day with `--onlookers`.
+
+The calm run is within the range of 4fb7dbb1 or near it, though the fake tool now oversleeps less. So the changes since then show no gain on one machine. **An edit of a comment got worse**, from 0.15 s to 0.27 s in all three runs, and we have not found which change did that.
