@@ -5,14 +5,14 @@ import "github.com/quarrylabs/quarry/internal/content"
 // Behaviour is the version of what a builder shows a step, observes of it, and takes for a sound run.
 // Raise it with any change to those: no result of an earlier version is then a hit. The golden test in
 // builder/execute holds it to what a step sees. It was 0 before there was a stamp.
-const Behaviour = 10
+const Behaviour = 11
 
 // LastBehaviour is that of the last release, whose builders may still join.
-const LastBehaviour = 9
+const LastBehaviour = 10
 
 // BehaviourAt has the behaviour that came with each protocol. A cluster that takes the protocol gets that as its Floor,
 // so this is a rule of the ledger, and a released row never changes.
-var BehaviourAt = map[int]int{9: 9, 10: 10}
+var BehaviourAt = map[int]int{9: 9, 10: 10, 11: 11}
 
 // An image's digest ends with a stamp: this mark, and then the version in one byte.
 // From version 3 on, the bytes before the mark stand for the builder's limits.

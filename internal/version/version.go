@@ -8,11 +8,11 @@ import (
 )
 
 // Release is the number at the top of the changelog.
-const Release = "0.10.0"
+const Release = "0.11.0"
 
 // Protocol numbers the messages between nodes and clients. Each release raises it by one, and only adds to them.
 // docs/contributing.md has the rules.
-const Protocol = 10
+const Protocol = 11
 
 // Oldest is the earliest protocol that this program works with. Those before 8 worked only with themselves.
 const Oldest = Protocol - 1

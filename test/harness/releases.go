@@ -10,8 +10,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// LastRelease is the commit of 0.9.
-const LastRelease = "6021fa1d"
+// LastRelease is the commit of 0.10.
+const LastRelease = "f7f284b4"
 
 var programsAt sync.Map // from a commit to the function that builds it once
 
