@@ -113,7 +113,7 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 }
 
 func mayActFor(caller trust.Identity, user []byte) bool {
-	return caller.Role == trust.RoleAdmin || caller.Name == string(user)
+	return caller.Role.ActsForOthers() || caller.Name == string(user)
 }
 
 func (t *term) respond(submitted leader.Submitted) (*wire.SubmitResponse, error) {

@@ -8,7 +8,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/shares"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -28,10 +27,7 @@ func (n *node) chargeFor(ctx context.Context, request writeRequest) (*charge, co
 	if request.GetRefusable() {
 		c.judge, c.judgeRest = (*shares.Usage).ForNewBuild, (*shares.Usage).ForRestOfBlob
 	}
-	c.user = string(request.GetUser())
-	if caller := rpc.Caller(ctx); caller.Role == trust.RoleUser || caller.Role == trust.RoleAdmin && c.user == "" {
-		c.user = caller.Name
-	}
+	c.user = rpc.Caller(ctx).Payer(string(request.GetUser()))
 	return c, period
 }
 

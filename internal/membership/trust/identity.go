@@ -41,6 +41,9 @@ func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder || r == Role
 // IsUser reports whether the role has what is granted to users. A viewer has only the part of that which reads.
 func (r Role) IsUser() bool { return r == RoleViewer || r == RoleUser || r == RoleCI || r == RoleAdmin }
 
+// ActsForOthers reports whether the role may name the user for whom it works: an admin's, or that of a cluster's process.
+func (r Role) ActsForOthers() bool { return r == RoleAdmin || r.IsNode() }
+
 // SharesGoResults reports whether the role may write Go's shared build cache.
 func (r Role) SharesGoResults() bool { return r == RoleCI || r == RoleAdmin }
 
@@ -74,6 +77,14 @@ func (i Identity) Validate() error {
 		return fmt.Errorf("unknown role %q", i.Role)
 	}
 	return nil
+}
+
+// Payer returns the user for whom the holder's work counts, if it has named one or "". A node is no user, so it must name one.
+func (i Identity) Payer(named string) string {
+	if i.Role.ActsForOthers() && (named != "" || i.Role.IsNode()) {
+		return named
+	}
+	return i.Name
 }
 
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }

@@ -70,3 +70,4 @@
 | [A clock that was set back had outputs collected](../clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
 | [Pinned content in a late directory stayed on one disk](../late-directory-not-handed-over.md) | lost pins are renewed when a cache node starts |
 | [A failed build's pin was `lost` though nothing on its list was gone](../pin-lost-with-nothing-gone.md) | The build had passed a collected recipe from memory. It now starts again |
+| [The role `ci` charged its uploads to others, or to nobody](../ci-charges-others.md) | Only admins and nodes name a user. |
