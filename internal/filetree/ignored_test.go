@@ -74,8 +74,10 @@ func TestWhatGitIgnoresIsLeftOut(t *testing.T) {
 			"d/.gitignore d/secret"},
 		{"named, with only an ignored file", begin + `put d/a.log`, "d", "", "d/a.log"},
 		{"no checkout", `put a.log; echo '*.log' >.gitignore`, ".", "a.log", ""},
-		{"a .git that is no repository", `put a.log .git/HEAD b/b.log c/c.log c/.git; echo 'gitdir: ../.git/modules/b' >b/.git; echo '*.log' >.gitignore`,
-			".", "a.log b/b.log c/c.log", ""},
+		{"a .git that is no repository", `put a.log .git/HEAD c/c.log c/.git; echo '*.log' >.gitignore`,
+			".", "a.log c/c.log", ""},
+		{"a tracked copy of a submodule", begin + `put b/a b/b.log; echo 'gitdir: ../.git/modules/b' >b/.git; git add b`,
+			"b", "a", "b/b.log"},
 		{"such a .git in a checkout", begin + `put b/a b/b.log; mkdir b/.git`, "b", "a", "b/b.log"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -109,6 +111,9 @@ func TestACheckoutThatCannotBeReadIsRefused(t *testing.T) {
 		"objects":     `rm -r .git/objects`,
 		"inner index": `git init -q src/inner; put src/inner/a src/inner/.git/index`,
 		"worktree":    `rm -r .git; echo 'gitdir: /elsewhere/.git/worktrees/w' >.git`,
+		"submodule":   `rm -r .git; echo 'gitdir: ../.git/modules/p' >.git`,
+		"moved":       `git init -q --separate-git-dir ../away; rm -r ../away/*`,
+		"link":        `rm -r .git; ln -s /elsewhere/p.git .git`,
 		"no git":      `:`,
 	}
 	if os.Getuid() != 0 {

@@ -9,10 +9,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 )
-
-// IsPrivate reports whether a path is a .git, or lies in one. Git neither tracks nor ignores what is there.
-func IsPrivate(name string) bool { return strings.Contains(name+"/", "/.git/") }
 
 // A Checkout is a work tree of git's: a clone, a submodule or a linked worktree.
 type Checkout struct {
@@ -29,18 +27,21 @@ type Checkouts struct {
 	around map[string]*Checkout // by directory
 }
 
-// Around returns the innermost checkout that holds a directory or has it as its top, or nil.
+// Around returns the innermost checkout that holds a directory or has it as its top, or nil. A .git is no part of its
+// checkout, but may hold others.
 func (all *Checkouts) Around(dir string) *Checkout {
 	c, known := all.around[dir]
-	if known || IsPrivate(dir) {
+	if known || path.Base(dir) == ".git" {
 		return c
 	}
-	if found, err := hasRepository(dir); err != nil {
-		c = &Checkout{Top: dir, indexed: true, err: &UnreadableError{dir, err}}
-	} else if found {
-		c = &Checkout{Top: dir}
-	} else if parent := path.Dir(dir); parent != dir {
+	found, err := hasRepository(dir)
+	if parent := path.Dir(dir); !found && parent != dir {
 		c = all.Around(parent)
+	}
+	if found {
+		c = &Checkout{Top: dir}
+	} else if err != nil && (!errors.Is(err, errAstray) || !c.hasAdopted(dir)) {
+		c = &Checkout{Top: dir, indexed: true, err: &UnreadableError{dir, err}}
 	}
 	if all.around == nil {
 		all.around = map[string]*Checkout{}
@@ -49,14 +50,30 @@ func (all *Checkouts) Around(dir string) *Checkout {
 	return c
 }
 
+// isPrivate reports whether a path is a .git, or lies in one and in no checkout there. Git has no rule for it.
+func (all *Checkouts) isPrivate(name string) bool {
+	return strings.Contains(name+"/", "/.git/") && all.Around(name) == nil
+}
+
+// hasAdopted reports whether a checkout, which may be nil, tracks files in a directory, as in a copy of a submodule.
+func (c *Checkout) hasAdopted(dir string) bool {
+	return c != nil && c.ReadIndex(context.Background()) == nil && len(c.Below(dir).paths) > 0
+}
+
+var errAstray = errors.New("its .git leads to a repository that is out of reach")
+
 // hasRepository tells a .git that is no repository from one that is damaged, which git itself takes for the same.
+// A .git that leads elsewhere is always a repository's.
 func hasRepository(dir string) (bool, error) {
 	repository := path.Join(dir, ".git")
 	info, err := os.Stat(repository)
-	if errors.Is(err, fs.ErrPermission) {
+	if err != nil {
+		if target, unread := os.Readlink(repository); unread == nil {
+			return false, astray(target, err)
+		} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) {
+			return false, nil
+		}
 		return false, err
-	} else if err != nil {
-		return false, nil
 	}
 	if info.Mode().IsRegular() {
 		text, err := os.ReadFile(repository)
@@ -67,23 +84,25 @@ func hasRepository(dir string) (bool, error) {
 		if repository = target; !path.IsAbs(target) {
 			repository = dir + "/" + target
 		}
-		// A submodule that was copied out of its project leads nowhere too, and is no checkout.
-		if path.Base(path.Dir(target)) == "worktrees" {
-			if _, err := os.Stat(repository); err != nil {
-				return false, fmt.Errorf("it is a linked worktree, and its repository is out of reach: %w", err)
-			}
-			return true, nil
+		if _, err := os.Stat(repository + "/HEAD"); err != nil {
+			return false, astray(target, err)
 		}
+		return true, nil
 	}
 	parts := 0
 	for _, name := range []string{"HEAD", "objects", "refs", "index"} {
 		if _, err := os.Lstat(repository + "/" + name); err == nil {
 			parts++
-		} else if errors.Is(err, fs.ErrPermission) {
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			return false, err
 		}
 	}
 	return parts >= 3, nil // a new repository has no index, and a damaged one may lack another part
+}
+
+func astray(target string, err error) error {
+	return fmt.Errorf("%w, %s (%w); if this is only a copy, of which every file may be uploaded, delete that .git",
+		errAstray, target, errors.Unwrap(err))
 }
 
 // absolute takes a path as git prints it.

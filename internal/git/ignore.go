@@ -29,7 +29,7 @@ const (
 func (all *Checkouts) Standings(ctx context.Context, paths []string) (map[string]Standing, error) {
 	standings, asked := map[string]Standing{}, map[*Checkout][]string{}
 	for _, name := range paths {
-		if IsPrivate(name) {
+		if all.isPrivate(path.Clean(name)) {
 			standings[name] = Ignored
 		} else if c := all.Around(path.Dir(name)); c != nil {
 			standings[name], asked[c] = Shared, append(asked[c], name)
@@ -60,16 +60,25 @@ func (c *Checkout) ignoredAmong(ctx context.Context, paths []string) ([]string, 
 	if err := c.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	var untracked strings.Builder
+	var untracked []string
 	for _, name := range paths {
 		if !c.Tracks(path.Clean(name)) {
-			untracked.WriteString("./" + c.relative(name) + "\x00") // a colon at the start would have a meaning
+			untracked = append(untracked, "./"+c.relative(name)) // a colon at the start would have a meaning
 		}
 	}
-	if untracked.Len() == 0 {
+	if len(untracked) == 0 {
 		return nil, nil
 	}
-	output, err := c.run(ctx, untracked.String(), "check-ignore", "--no-index", "--stdin", "-z")
+	absent, err := c.absentRules(ctx, untracked)
+	if err != nil {
+		return nil, err
+	}
+	var output string
+	if len(absent) == 0 {
+		output, err = c.run(ctx, joinRecords(untracked), "check-ignore", "--no-index", "--stdin", "-z")
+	} else {
+		output, err = c.checkIgnoreWith(ctx, absent, untracked)
+	}
 	if errors.Is(err, errNone) {
 		return nil, nil
 	}
@@ -100,7 +109,7 @@ func (all *Checkouts) IgnoredDirectories(ctx context.Context, dirs []string) (ma
 	}
 	ignored := map[string]bool{}
 	for _, dir := range dirs {
-		if ignored[dir] = IsPrivate(dir) || standings[dir] == Ignored; !ignored[dir] && standings[dir+"/"] == Ignored {
+		if ignored[dir] = all.isPrivate(dir) || standings[dir] == Ignored; !ignored[dir] && standings[dir+"/"] == Ignored {
 			if ignored[dir], err = all.ignoresMembers(ctx, dir); err != nil {
 				return nil, err
 			}

@@ -40,7 +40,15 @@ var foreignVariables = []string{
 //
 // Git finds the repository itself, because with --git-dir it would obey the settings of one that another user owns.
 func (c *Checkout) run(ctx context.Context, input string, arguments ...string) (string, error) {
+	return c.runOn(ctx, "", input, arguments...)
+}
+
+// runOn is run with a scratch index in place of the checkout's, unless that is "".
+func (c *Checkout) runOn(ctx context.Context, index, input string, arguments ...string) (string, error) {
 	own := []string{"--work-tree=.", "--no-optional-locks", "-c", "core.fsmonitor="}
+	if index != "" { // writing it must leave nothing in the repository, and run nothing of the user's
+		own = append(own, "-c", "core.splitIndex=false", "-c", "index.sparse=false", "-c", "core.hooksPath=/dev/null")
+	}
 	command := exec.CommandContext(ctx, "git", append(own, arguments...)...)
 	var output, messages bytes.Buffer
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = c.Top, strings.NewReader(input), &output, &messages
@@ -48,6 +56,9 @@ func (c *Checkout) run(ctx context.Context, input string, arguments ...string) (
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(foreignVariables, name)
 	}), "LC_ALL=C", "GIT_CEILING_DIRECTORIES="+path.Dir(c.Top))
+	if index != "" {
+		command.Env = append(command.Env, "GIT_INDEX_FILE="+index)
+	}
 	err := command.Run()
 	if err := c.judge(ctx, arguments[0], err, strings.TrimSpace(messages.String())); err != nil {
 		return "", err
@@ -76,6 +87,9 @@ func records(output string) []string {
 	fields := strings.Split(output, "\x00")
 	return fields[:len(fields)-1]
 }
+
+// joinRecords writes what git reads with -z.
+func joinRecords(fields []string) string { return strings.Join(fields, "\x00") + "\x00" }
 
 // lacksPermission reports whether git has gone on without a file of rules that it may not read. The default ones in
 // the home do not count: git warns of those whenever a user has kept another's $HOME, whether they exist or not.

@@ -69,3 +69,6 @@
 | [A stalled reader of events defeated `--cancel-on-exit`](../stalled-events-reader.md) | writes ignored the interrupt |
 | [`quarry run` gave programs each other's libraries](../run-passes-libraries-on.md) | open for programs from outside the project |
 | [`quarry flaky` does not see the runs of `--runs`](../runs-are-not-flaky.md) | open |
+| [A sparse checkout uploaded an ignored file](../sparse-checkout-leaks.md) | Git gets the rules that only its index has. |
+| [A worktree below `.git` uploaded an ignored file](../worktree-below-git-leaks.md) | The innermost checkout is found first. |
+| [A submodule without its repository uploaded ignored files](../astray-repository-leaks.md) | A `.git` that leads nowhere is refused. |

@@ -1,0 +1,13 @@
+# A worktree below `.git` uploaded an ignored file
+
+Found by a tester of the clients.
+
+**How it showed.** In a worktree from `git worktree add .git/wt/feature`, an ignored `.env` was uploaded, and the project got no commit.
+
+**Cause.** Any path with `/.git/` in it counted as git's own, and a named directory there was taken whole.
+
+**Fix.** The search for the checkout goes up from the path, and stops at a `.git`. A path is git's own only if that search finds no checkout.
+
+**Cost.** None.
+
+**Test.** `TestSourcesAreGitsOwnListInRandomCheckouts`, in four of its kinds.
