@@ -9,6 +9,7 @@
 package cell
 
 import (
+	"log/slog"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
@@ -43,6 +44,8 @@ type Config struct {
 	Unheard func() []string
 	// Departed names the builders whose calls had all ended before the epoch began.
 	Departed []string
+	// Broken, if set, hears of each broken invariant, which is otherwise logged.
+	Broken func(error)
 }
 
 // Caches is what the scheduler's probes have shown of the cache nodes.
@@ -77,6 +80,9 @@ type Cell struct {
 // New begins an epoch. The host must pass to Applied at least every fact that the ledger applies from now on.
 func New(config Config, stream LeaderStream) *Cell {
 	ledger := config.Ledger
+	if config.Broken == nil {
+		config.Broken = func(err error) { slog.Error("a bug in the scheduler; please report it", "error", err) }
+	}
 	c := &Cell{
 		config: config, applied: ledger.Position().Facts, // first, since the ledger may move on
 		builds: newBuilds(), leader: leader{stream: stream, summaryDue: true}, builders: newBuilders(),
@@ -86,6 +92,7 @@ func New(config Config, stream LeaderStream) *Cell {
 		Epoch: config.Epoch, LeaseKey: config.LeaseKey, NoBuilderAfter: config.NoBuilderAfter, History: config.History,
 		Recorded: ledger.LookupSince, Images: ledger.Images(), Roster: ledger.Builders, Stops: ledger.Stops(),
 		KeepsFailure: c.keepsFailure, FetchFrom: ledger.FetchFrom, Cell: config.Number, Routes: config.Routes,
+		Broken: config.Broken,
 	})
 	c.Links, c.dispatcher.Fleet.Calling = c.dispatcher.Fleet, config.Calling
 	c.dispatcher.Fleet.Departed(config.Departed)

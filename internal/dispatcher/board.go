@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -192,7 +193,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 		t.waiters()
 	}
 	if t.needed == 0 {
-		t.least, t.most = joiner.memory, joiner.memory
+		t.least, t.most, t.speculative = joiner.memory, joiner.memory, false
 	}
 	bd.require(t, min(t.least, joiner.memory), max(t.most, joiner.memory))
 	bd.noteFetch(t, b, want)
@@ -335,7 +336,7 @@ func (bd *board) conclude(t *task, answer step.Answer) {
 		bd.answer(b, &answer)
 	}
 	t.tellGuesses(answer.Entry)
-	bd.end(t)
+	bd.forget(t)
 }
 
 func (bd *board) answer(b *build, answer *step.Answer) {
@@ -348,10 +349,20 @@ func (bd *board) answer(b *build, answer *step.Answer) {
 	b.answers = append(b.answers, answer)
 }
 
-// end forgets a task, and aborts what is left of its attempts. A build that
-// wants the step afterwards starts a new task.
+// end is for a task that no build waits for. If one does, that is a bug, and it gets an empty answer, after which it
+// wants the step again.
 func (bd *board) end(t *task) {
+	if !t.lent && t.hasBuild(func(b *build) bool { return !b.dropped }) {
+		bd.config.Broken(fmt.Errorf("the task of step %s has ended while a build waits for it", t.id))
+		bd.conclude(t, step.Answer{})
+		return
+	}
 	t.tellGuesses(nil)
+	bd.forget(t)
+}
+
+// forget aborts what is left of a task's attempts. A build that wants the step afterwards starts a new task.
+func (bd *board) forget(t *task) {
 	bd.setState(t, ended)
 	bd.leaveServer(t)
 	bd.tasks.remove(t.taskKey)

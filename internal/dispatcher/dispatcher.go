@@ -7,6 +7,7 @@
 // Invariants:
 //   - A task that some build waits for is queued, or parked until a builder can
 //     run it, or has an attempt that is not aborted.
+//   - No task ends while a build waits for it unanswered.
 //   - A success is passed on only after the ledger has applied it.
 //   - A step becomes a task only if the trace has no entry for it, or a rerun is asked for.
 //   - Leases only save work. Any number of attempts at one step is safe.
@@ -48,6 +49,8 @@ type Config struct {
 	KeepsFailure func(build string, rerun bool) bool
 	// FetchFrom returns the prefixes below which fetches may ask now.
 	FetchFrom func() []string
+	// Broken takes the news that an invariant did not hold. The dispatcher has mended that, and goes on.
+	Broken func(error)
 }
 
 // Effects is what the dispatcher asks of its surroundings.

@@ -70,8 +70,8 @@ func (f *farm) elect() {
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: message.Epoch{Term: f.term}, LeaseKey: []byte("key"), Recorded: f.recorded,
-		Roster: f.seen,
-		Stops:  f.stops, History: f.follower, KeepsFailure: func(string, bool) bool { return true },
+		Roster: f.seen, Broken: func(err error) { f.t.Error(err) },
+		Stops: f.stops, History: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
 	f.follower = new(history.Table)
 }

@@ -125,7 +125,7 @@ func (g *Guess) End() {
 
 // isGuessed reports whether t runs for guesses alone. t may be nil.
 func (t *task) isGuessed() bool {
-	return t != nil && t.speculative && t.state == running && len(t.listed) == 0
+	return t != nil && t.speculative && t.state == running
 }
 
 func (sp *speculator) deliverGuessed() {

@@ -80,7 +80,7 @@ type task struct {
 	historyKey history.Key
 	usual      time.Duration // that the same step took in earlier commits, or 0
 
-	speculative bool       // it was started for a guess
+	speculative bool       // it was started for a guess, and no build has wanted it since
 	guesses     []*Guess   // that will hear how it ends
 	backedUp    bool       // it has had its one backup
 	heldFailure func()     // takes the failure of one of its two runs, once the other has ended

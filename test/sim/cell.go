@@ -97,6 +97,7 @@ func (c *cellLife) begin() {
 	c.cell = cell.New(cell.Config{
 		Epoch: c.Epoch, Number: c.Cell, Routes: c.Routes, Lasting: c.Lasting,
 		Ledger: c.replica.State(), Caches: c.caches, LeaseKey: []byte("key"), Now: c.Wall, Unheard: c.unheard,
+		Broken: func(err error) { c.cluster.checker.failf(ruleEnds, "%v", err) },
 	}, reportStream{c.appointment})
 	c.joinOwner()
 	c.peers = map[int]*peerStream{}

@@ -39,6 +39,11 @@ var bugs = []bug{
 		storms,
 	},
 	{
+		"a dropped waiter (it joined a guess, which has ended)", "internal/dispatcher/guess.go",
+		"if t.isGuessed() && len(t.guesses) == 0 {", "if t.state == running && len(t.guesses) == 0 {",
+		"TestStormsOfSpeculation",
+	},
+	{
 		"a chain of selections cut short", "internal/evaluator/graph/reference.go",
 		"value != nil && i < len(reference.Selections)", "value != nil && i < min(len(reference.Selections), 2)",
 		storms,
