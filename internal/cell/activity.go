@@ -24,7 +24,7 @@ func (c *Cell) noteOwner(b *build) {
 
 func (c *Cell) follow(o *Owner, id string) {
 	if b := c.builds.byID[id]; b != nil && b.record != nil {
-		c.join(b, o, false)
+		c.join(b, o)
 		b.activity.followed = true
 		c.dispatcher.Follow(id)
 	}

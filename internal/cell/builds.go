@@ -24,7 +24,6 @@ type build struct {
 	record *wire.Build // nil for an invocation
 	// Any number of owners may speak for it, since the last may not yet know that it has moved. All get its answers.
 	owners []*Owner
-	wanted bool // some step, in this epoch
 	// unclaimed has the successes that came while it had no owner, for the next. They are at most its wants.
 	unclaimed []*step.Answer
 	// failed has the failures that it was given, in any epoch. If one is lost on the way, the step must not run again.

@@ -84,17 +84,15 @@ func (c *Cell) takeRequests(o *Owner) (more bool) {
 	return o.inbox.Ready(c.applied)
 }
 
-// join has an owner get a build's answers. It may repeat the wants that an earlier one has stated.
-func (c *Cell) join(b *build, o *Owner, restating bool) {
-	if !slices.Contains(b.owners, o) {
-		b.owners, restating = append(b.owners, o), true
-		if c.noteOwner(b); b.unclaimed != nil {
-			o.outbox().Deliveries = append(o.outbox().Deliveries, message.Delivery{Build: b.id, Answers: b.unclaimed})
-			b.unclaimed = nil
-		}
+// join has an owner get a build's answers.
+func (c *Cell) join(b *build, o *Owner) {
+	if slices.Contains(b.owners, o) {
+		return
 	}
-	if restating && b.wanted {
-		c.dispatcher.Restate(b.id)
+	b.owners = append(b.owners, o)
+	if c.noteOwner(b); b.unclaimed != nil {
+		o.outbox().Deliveries = append(o.outbox().Deliveries, message.Delivery{Build: b.id, Answers: b.unclaimed})
+		b.unclaimed = nil
 	}
 }
 

@@ -14,7 +14,7 @@ func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
 	if b == nil { // it has ended
 		return
 	}
-	c.join(b, o, update.Restating)
+	c.join(b, o)
 	if update.Left > 0 {
 		c.dispatcher.SetLeft(b.id, update.Left)
 	}
@@ -25,7 +25,6 @@ func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
 		wants, groups = o.repeatFailures(b, slices.Collect(step.AllWants(wants, groups))), nil
 	}
 	if len(wants)+len(groups) > 0 {
-		b.wanted = true
 		c.dispatcher.Want(b.id, wants)
 		c.dispatcher.WantGroups(b.id, groups)
 	}
@@ -58,8 +57,7 @@ func (c *Cell) updateInvocation(o *Owner, update *message.InvocationUpdate) {
 		c.builds.byID[b.id] = b
 		c.dispatcher.AddInvocation(b.id, update.User, update.Name, update.Priority)
 	}
-	if c.join(b, o, false); update.Want != nil {
-		b.wanted = true
+	if c.join(b, o); update.Want != nil {
 		c.counts.Wants++
 		c.dispatcher.WantAction(b.id, update.Want, update.Resumed)
 	}

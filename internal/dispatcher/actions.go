@@ -38,6 +38,10 @@ func (bd *board) WantAction(id string, wanted *step.Task, resumed bool) {
 	const slack = 64
 	if len(b.tasks) > 2*(b.inLine.waiting+b.running)+slack { // an invocation may never end
 		b.tasks, b.inLine.first = slices.DeleteFunc(b.tasks, func(t *task) bool { return t.state == ended }), 0
+		b.wanted = taskSet{}
+		for _, t := range b.tasks { // it has no groups
+			b.wanted.add(t)
+		}
 	}
 	b.inherited = resumed
 	bd.Want(id, []step.Want{{Task: wanted}})

@@ -72,10 +72,10 @@ func (bd *board) DropBuild(id string) {
 		bd.release(b, t)
 	}
 	bd.releaseHandedOver(b)
-	b.tasks, b.shares, b.started, b.parked, b.bookings = nil, nil, nil, nil, nil
+	b.tasks, b.shares, b.started, b.parked, b.bookings, b.wanted = nil, nil, nil, nil, nil, taskSet{}
 }
 
-// Want asks for steps on behalf of a build, which must not be waiting for them already, but see Restate.
+// Want asks for steps on behalf of a build. It passes over those for which the build is waiting already.
 func (bd *board) Want(buildID string, wants []step.Want) {
 	b := bd.builds[buildID]
 	if b == nil {
@@ -91,7 +91,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 			continue
 		}
 		if t := known[i]; t != nil {
-			if !b.restating || !t.isWantedBy(b) {
+			if b.wanted.add(t) {
 				bd.addWaiter(t, b, want)
 			}
 			continue
@@ -105,6 +105,9 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		}
 		key := keyOf(want)
 		t := bd.tasks.get(key)
+		if t != nil && t.isWantedBy(b) {
+			continue
+		}
 		if failure := bd.refusal(b, want); failure != nil {
 			failure.ID = want.ID
 			bd.answer(b, &step.Answer{ID: want.ID, Failure: failure})
@@ -113,9 +116,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if t == nil {
 			t = bd.newTask(key)
 		}
-		if b.restating && t.isWantedBy(b) {
-			continue
-		}
+		b.wanted.add(t)
 		bd.join(t, b, want)
 	}
 	b.stakeClaims()

@@ -119,11 +119,7 @@ func (bd *board) WantGroups(buildID string, groups []step.GroupWant) {
 	}
 	var rest []step.GroupWant
 	for _, want := range groups {
-		switch g := bd.groupOf(want.Group); {
-		case g == nil:
-		case b.restating: // it may be waiting for the others in any way
-			want.Mask &^= g.maskOf(b)
-		case len(bd.takeover.failures) == 0 || !bd.resumes(b):
+		if g := bd.groupOf(want.Group); g != nil && (len(bd.takeover.failures) == 0 || !bd.resumes(b)) {
 			want.Mask &^= bd.inherit(b, g, want.Mask&g.members)
 		}
 		if want.Mask != 0 {
@@ -136,15 +132,6 @@ func (bd *board) WantGroups(buildID string, groups []step.GroupWant) {
 			bd.enrol(b, want.Group, place)
 		}
 	}
-}
-
-func (g *group) maskOf(b *build) (mask step.Mask) {
-	for _, h := range g.heirs {
-		if h.build == b {
-			mask |= h.mask
-		}
-	}
-	return mask
 }
 
 func (bd *board) groupOf(source *step.Group) *group {
@@ -196,9 +183,9 @@ func newGroup(source *step.Group, p *pool) *group {
 	return g
 }
 
-// inherit does what addWaiter would for some members. It returns those for which that was all there was to do.
+// inherit does what addWaiter would for some members. It returns those for which nothing is left to do.
 func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
-	var inLine step.Mask
+	var inLine, repeated step.Mask
 	onlyPool := len(g.pool.Platform.Pools) == 1
 	for place := range members.Places { // in a loop of its own, so that the processor overlaps the cache misses
 		t := g.tasks[place]
@@ -210,6 +197,10 @@ func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
 			continue
 		}
 		t := g.tasks[place]
+		if !b.wanted.add(t) {
+			repeated |= 1 << place
+			continue
+		}
 		if t.state == running {
 			bd.offerOwner(t, b)
 			b.running++
@@ -219,13 +210,13 @@ func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
 		}
 		t.countWaiter(b, 1)
 	}
-	if members != 0 {
+	if members &^= repeated; members != 0 {
 		g.heirs, b.groups = append(g.heirs, groupHeir{b, members}), append(b.groups, g)
 	}
 	if inLine &= members; inLine != 0 {
 		b.shareIn(g.pool).Add(g.claimsOn(inLine))
 	}
-	return members
+	return members | repeated
 }
 
 // claimsOn returns claims on some members, the longest remaining path first. Nobody may change the list.

@@ -71,7 +71,6 @@ func (r *playthrough) act(turn int) {
 		r.AddBuild(id, fmt.Sprint("user", r.random.IntN(3)), wire.Batch+wire.Priority(r.random.IntN(3)), false)
 	case roll < 6:
 		id := builds[r.random.IntN(len(builds))]
-		r.Restate(id)
 		r.restating[id] = true
 	case roll < 24:
 		r.want(builds[r.random.IntN(len(builds))])

@@ -48,7 +48,3 @@ func (bd *board) recognize(wants []step.Want) []*task {
 	}
 	return known
 }
-
-func (t *task) isWantedBy(b *build) bool {
-	return t.hasBuild(func(other *build) bool { return other == b })
-}

@@ -27,7 +27,6 @@ func TestARestatedSharedTaskIsAnsweredOnce(t *testing.T) {
 	b := f.addBuilder("b", 1)
 	f.crowd(shared)
 	f.submit("third", "u")
-	f.Restate("third")
 	f.Want("third", []step.Want{shared, shared})
 	f.DropBuild("first")
 	f.DropBuild("second")

@@ -118,6 +118,7 @@ func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failu
 		b.inLine.waiting -= count(t.state.waiting())
 		b.running -= count(t.state == running)
 		t.listed = slices.DeleteFunc(t.listed, func(w waiter) bool { return w.build == b })
+		b.wanted.remove(t)
 		t.countWaiter(b, -1)
 		bd.release(b, t)
 		return true

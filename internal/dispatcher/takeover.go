@@ -143,9 +143,6 @@ func (bd *board) resumes(b *build) bool {
 	return b.inherited && (b.resumesUntil == 0 || bd.now < b.resumesUntil)
 }
 
-// Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
-func (ls *leaseKeeper) Restate(buildID string) { ls.builds[buildID].restating = true }
-
 // keepForPendingWants spares an adopted step that has lost its last waiter, if another may yet come.
 func (bd *board) keepForPendingWants(t *task) bool {
 	if !bd.takeover.wantsPending || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !bd.gave(a.name) }) {

@@ -46,6 +46,7 @@ type task struct {
 	// One more waiter touches only the fields of this paragraph, so they lie together.
 	state      taskState
 	roams      bool          // it has an image of its own, so any pool of its platform can run it
+	serial     uint64        // its bit in a taskSet, or 0 if it is in no taskTable, so that no build can want it
 	needed     int           // its waiters whose builds have not ended
 	aboveBatch int           // those of them whose priority is above batch. While there is one, it is not preempted
 	failed     int           // runs that have failed by themselves; at most step.MaxAttempts
@@ -150,7 +151,6 @@ type build struct {
 	wantsSent    bool          // it has once stated all the wants that it could
 	inherited    bool          // it was accepted before this epoch
 	resumesUntil time.Duration // when its wants cease to be those of an earlier epoch; 0 until it has stated them all
-	restating    bool          // it may repeat a want, since its evaluator has changed or reconnected
 
 	// These are for starting again on another system image.
 	restarting bool           // a BuildRestarted is on its way into the ledger
@@ -162,6 +162,7 @@ type build struct {
 
 	shares           []*share        // its place in line: one for each pool in which it has wanted a step
 	tasks            []*task         // all that it has wanted, ended ones too, but for those of its groups
+	wanted           taskSet         // all for which it waits, in either way, and some that have ended
 	groups           []*group        // through which it waits for more
 	running          int             // of its tasks
 	left             int             // the steps that it has yet to finish in all cells, as its owner last said

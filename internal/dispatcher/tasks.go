@@ -6,6 +6,7 @@ import "github.com/quarrylabs/quarry/internal/step"
 type taskTable struct {
 	first  step.Table[*task]
 	others map[taskKey]*task
+	serial uint64 // of the latest
 }
 
 // Identity implements step.Identified.
@@ -22,6 +23,8 @@ func (tt *taskTable) get(key taskKey) *task {
 }
 
 func (tt *taskTable) put(t *task) {
+	tt.serial++
+	t.serial = tt.serial
 	if t.isFirst() {
 		tt.first.Put(t)
 	} else {

@@ -18,6 +18,9 @@ func BenchmarkInheritedRebuild(b *testing.B) {
 		b.Run(fmt.Sprint(builds, " alone"), func(b *testing.B) { benchmarkHeirs(b, builds, false) })
 		b.Run(fmt.Sprint(builds, " in groups"), func(b *testing.B) { benchmarkHeirs(b, builds, true) })
 	}
+	for _, builds := range []int{300, 1000} {
+		b.Run(fmt.Sprint(builds, " in groups"), func(b *testing.B) { benchmarkHeirs(b, builds, true) })
+	}
 }
 
 func benchmarkHeirs(b *testing.B, builds int, inGroups bool) {

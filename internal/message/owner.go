@@ -25,7 +25,7 @@ type Requests struct {
 // A BuildUpdate is the news of a build in the ledger. From the first on, the stream gets that build's answers.
 type BuildUpdate struct {
 	Build string
-	// Restating says that the build may repeat wants from now on, since it is evaluated anew.
+	// Restating says that the build is evaluated anew. Only the cells of protocol 10 need that, to take repeated wants.
 	Restating bool
 	Wants     []step.Want
 	Groups    []step.GroupWant

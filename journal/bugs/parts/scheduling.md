@@ -84,3 +84,4 @@
 | [Cells returned to followers behind narrow links](../cells-on-narrow-links.md) | Such a follower says so, and gets no cell. |
 | [A next attempt waited behind batch steps](../retry-behind-batch.md) | It waits for such a builder for 10 s. |
 | [A build waited for ever, once another build's guess had ended](../guess-ends-under-an-heir.md) | No task ends while a build waits for it. |
+| [After a move or an election, each want searched all waiters of its step](../restating-for-good.md) | A build's wants are a set. |
