@@ -7,9 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/placement"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -30,9 +27,7 @@ func (c *Client) StoredByUser(ctx context.Context) (map[string]int64, error) {
 		calls.Go(func() {
 			ctx, cancel := n.whileMoving(ctx, censusTime)
 			defer cancel()
-			if answer, err := n.Added(ctx, &wire.AddedRequest{}); status.Code(err) == codes.Unimplemented {
-				failures[i] = fmt.Errorf("%s is of release 0.9, which does not count each user's bytes: upgrade it", n.name)
-			} else if err != nil {
+			if answer, err := n.Added(ctx, &wire.AddedRequest{}); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", n.name, err)
 			} else if len(answer.GetUsers()) == len(answer.GetBytes()) {
 				n.added.Store(answer)

@@ -160,7 +160,6 @@ func (b *build) noteFailure(answer *step.Answer) {
 
 // keepsFailure is dispatcher.Config.KeepsFailure. The failure of a rerun for lost bytes is excused if they come back.
 func (c *Cell) keepsFailure(id string, rerun bool) bool {
-	b, fact := c.builds.byID[id], &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: &wire.FailuresTold{}}}
-	return b != nil && b.record != nil && (!rerun || b.record.GetRequest().GetCheck()) &&
-		wire.Fits(fact, c.config.Ledger.Protocol())
+	b := c.builds.byID[id]
+	return b != nil && b.record != nil && (!rerun || b.record.GetRequest().GetCheck())
 }

@@ -96,7 +96,7 @@ func New(config Config, stream LeaderStream) *Cell {
 	})
 	c.Links, c.dispatcher.Fleet.Calling = c.dispatcher.Fleet, config.Calling
 	c.dispatcher.Fleet.Departed(config.Departed)
-	c.heedProtocol()
+	c.dispatcher.Fleet.SetFloor(c.config.Ledger.Floor())
 	c.inherit(ledger.Unfinished())
 	c.over = config.Lasting && message.ToPost(ledger.CellPost(config.Number)).Epoch != config.Epoch
 	return c
@@ -154,7 +154,7 @@ func (c *Cell) apply(outcome *state.Outcome) {
 	case *wire.Fact_BuildRestarted:
 		c.dispatcher.Restarted(fact.BuildRestarted, outcome.Image, outcome.Verdict == state.Recorded)
 	case *wire.Fact_ProtocolRaised:
-		c.heedProtocol()
+		c.dispatcher.Fleet.SetFloor(c.config.Ledger.Floor())
 	case *wire.Fact_BuilderSeen:
 		if outcome.Verdict == state.Differs {
 			c.followBuilder(fact.BuilderSeen.GetName())
@@ -167,13 +167,6 @@ func (c *Cell) apply(outcome *state.Outcome) {
 		c.over = true
 	case *wire.Fact_TimePassed:
 		c.dispatcher.ExpireAudits(c.config.Ledger.Period())
-	}
-}
-
-func (c *Cell) heedProtocol() {
-	c.dispatcher.Fleet.SetFloor(c.config.Ledger.Floor())
-	if c.config.Ledger.Protocol() >= wire.CellsProtocol {
-		c.dispatcher.NameRoutes()
 	}
 }
 

@@ -157,7 +157,7 @@ func (c *Cell) report(facts []*wire.Fact) {
 func (c *Cell) summary() *message.Summary {
 	d := c.dispatcher
 	summary := &message.Summary{
-		Queues: d.Lines(), Running: d.AllRunning(), Ready: d.Ready(), Routed: d.Routed(), Hot: d.Hot(),
+		Queues: d.Lines(), Running: d.AllRunning(), Ready: d.Ready(), Hot: d.Hot(),
 		Applied: c.applied, CacheDown: d.Fleet.CacheDown(),
 		ImagesSettled: d.Fleet.ImagesSettled(), CanaryImages: d.Fleet.CanaryImages(),
 	}

@@ -57,11 +57,6 @@ pauses that for a moment, and no step starts again. 'quarry status' shows each b
 			if err != nil {
 				return usageErrorf("%w", err)
 			}
-			if status, err := farm.Status(ctx); err != nil {
-				return err
-			} else if status.GetProtocol() < wire.CellsProtocol { // a leader of that release would not know what is asked
-				return usageErrorf("a cluster with protocol %d has one cell: upgrade every node first", status.GetProtocol())
-			}
 			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_CELLS, Cells: uint32(cells)}
 			switch _, err := c.seeThrough(ctx, farm, request); {
 			case err != nil:

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -57,13 +56,8 @@ func withUsage(
 			return usageErrorf("--since must be a second or more")
 		}
 		done, err := farm.Usage(ctx, window, usage.MostRows)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case !done.GetSummed():
-			return errors.New("the leader is of release 0.9, which does not keep these figures: upgrade the schedulers")
-		case !done.GetLasting():
-			c.notef("Until the upgrade has ended, this covers only the present leader's time.")
 		}
 		return show(ctx, farm, done)
 	})

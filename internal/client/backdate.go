@@ -3,14 +3,11 @@ package client
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// backdate returns the content.Terms.Backdate of the sources. A leader of 0.9 keeps all for the retention time.
+// backdate returns the content.Terms.Backdate of the sources.
 func (c *Client) backdate(ctx context.Context, options Options) (period content.Period, err error) {
 	if options.Retain == 0 && options.Priority != wire.Batch {
 		return 0, nil
@@ -19,9 +16,7 @@ func (c *Client) backdate(ctx context.Context, options Options) (period content.
 	request.Request = &wire.BuildRequest{Priority: options.Priority}
 	err = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
 		response, err := unary(ctx, scheduler.Backdate, request)
-		if period = content.Period(response.GetPeriod()); status.Code(err) == codes.Unimplemented {
-			return nil
-		}
+		period = content.Period(response.GetPeriod())
 		return err
 	})
 	return period, err

@@ -37,12 +37,7 @@ func question[Request, Response any](
 
 // Builds returns one page of builds, newest first.
 func (c *Client) Builds(ctx context.Context, request *wire.BuildsRequest) (*wire.BuildsPage, error) {
-	page, err := question(ctx, c, wire.InsightClient.Builds, request)
-	if err == nil && !page.GetBySource() &&
-		(request.GetCommit()+request.GetEarlierThan() != "" || request.File != nil || request.Target != nil) {
-		return nil, errors.New("the leader is of release 0.9, which finds no builds by commit, recipe or target")
-	}
-	return page, err
+	return question(ctx, c, wire.InsightClient.Builds, request)
 }
 
 // Waits returns what a build waits for now.
@@ -89,13 +84,7 @@ func (c *Client) LogOfAttempt(
 	ctx context.Context, build, step string, attempt uint32, visit func(*wire.LogPiece) error,
 ) error {
 	request := &wire.LogRequest{Step: &wire.StepRequest{Build: build, Step: []byte(step)}, FailedAttempt: attempt}
-	heeded := false
-	return c.readLog(ctx, request, func(piece *wire.LogPiece) error {
-		if heeded = heeded || piece.GetFailedAttempt() == attempt; !heeded {
-			return inputErrorf("the leader is of release 0.9, which keeps only the log of a step's last attempt")
-		}
-		return visit(piece)
-	})
+	return c.readLog(ctx, request, visit)
 }
 
 func (c *Client) readLog(ctx context.Context, request *wire.LogRequest, visit func(*wire.LogPiece) error) error {

@@ -26,7 +26,7 @@ func (c *Client) StepsOfCommand(ctx context.Context, id string) ([]Step, error) 
 func (c *Client) StepsByName(ctx context.Context, id string) ([]Step, error) {
 	return c.ofAllParts(ctx, id, func(ctx context.Context, id string) (all []Step, _ error) {
 		steps, named, err := c.listSteps(ctx, &wire.BuildName{Id: id, WithNames: true})
-		if len(named) == 0 { // as from a leader of release 0.9
+		if len(named) == 0 {
 			return steps, err
 		}
 		byID := make(map[step.ID]Step, len(steps))

@@ -132,7 +132,7 @@ func (as *assigner) leaseAs(
 	a := &attempt{
 		name: name, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
-		saturated: b.Saturated, owner: share.Build.build, routed: as.routeOf(t) != 0,
+		saturated: b.Saturated, owner: share.Build.build,
 	}
 	u := as.pace.urgencyOf(t, share)
 	if u.slack > 0 {
@@ -154,7 +154,7 @@ func (as *assigner) leaseAs(
 		as.keepWarm(t)
 	}
 	lease := &wire.Lease{
-		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families, t.route),
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families, as.routeOf(t)),
 		Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command),
 		Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),

@@ -47,7 +47,6 @@ type attempt struct {
 	failedRuns int                 // of its step, before it
 	origin     *wire.Origin        // of a rerun or an adopted attempt, as in its lease
 	fetches    step.EncodedCommand // its command, if it is a fetch that this cell has leased
-	routed     bool                // its token carries its step's route
 
 	task    *task // nil once nobody waits for it
 	builder *builder

@@ -163,7 +163,6 @@ func (bd *board) refusal(b *build, want step.Want) *step.Failure {
 		return step.Fail(step.LimitExceeded,
 			"the build's steps name more than %d platforms that no builder has", MaxUnknownPlatforms)
 	}
-	// No prefix can be allowed before protocol 10, so this also keeps fetches from the builders of 0.9.
 	if fetch := want.Command.Fetch(); fetch != nil && len(bd.config.FetchFrom()) == 0 {
 		return fetch.Failure(slices.Repeat([]string{step.NotAllowed}, len(fetch.URLs)))
 	}

@@ -20,9 +20,7 @@ type epoch struct {
 	effects Effects             // since the last Flush
 	totals  struct{ backups, stops, guessed int64 }
 
-	namesRoutes bool // the cluster's protocol lets tokens and facts carry routes
-	routed      bool // every lease carries its route, so the farm may be divided
-	leaderless  bool // no fact can be recorded for now
+	leaderless bool // no fact can be recorded for now
 }
 
 // SetLeaderless says that no fact can be recorded for now. No step is stopped then, since its builder would not hear.

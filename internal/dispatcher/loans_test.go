@@ -141,7 +141,6 @@ func (r *region) begin(c *regionCell) {
 			return entries, nil
 		},
 	})
-	c.NameRoutes()
 	for _, b := range c.builds {
 		c.AddBuild(b.id, b.user, b.priority, true)
 		c.Want(b.id, b.wants)

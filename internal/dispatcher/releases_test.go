@@ -49,8 +49,9 @@ func TestABuildWaitsForTwoKindsOfBuilderToHaveOneImage(t *testing.T) {
 		if f.pass(10 * time.Second); len(f.results) != 1 {
 			t.Fatalf("proposed %v", f.results)
 		}
+		fact := f.results[0].GetBuildRestarted()
 		f.results = nil
-		f.restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
+		f.Restarted(fact, &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]}, true)
 		compile := wide("compile", 4)
 		compile.Image = upgraded
 		f.Want("build", []step.Want{compile})

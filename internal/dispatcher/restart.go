@@ -41,7 +41,7 @@ func (rs *restarter) restartStranded(p *pool) {
 			case b.restarts[p.Platform.Name] == MaxRestarts:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:
-				b.restarting, b.stranded, b.movedFor = true, p.Work.delays.upTo(rs.waited(b, t)), t.need
+				b.restarting, b.stranded = true, p.Work.delays.upTo(rs.waited(b, t))
 				rs.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{
 					Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:]),
 					Slots: int32(t.need.Slots), Memory: t.need.Memory, Disk: t.need.Disk,
@@ -83,7 +83,7 @@ func (rs *restarter) Restarted(fact *wire.BuildRestarted, image *wire.PlatformIm
 		b.restarts = map[string]int{}
 	}
 	need := fleet.Size{Slots: int(fact.GetSlots()), Memory: fact.GetMemory(), Disk: fact.GetDisk()}
-	b.outgrown = append(b.outgrown, platformNeed{image.GetPlatform(), cmp.Or(need, b.movedFor)}) // protocol 9 has none
+	b.outgrown = append(b.outgrown, platformNeed{image.GetPlatform(), need})
 	b.restarts[image.GetPlatform()] += count(changed || len(rs.peers) == 0)
 	rs.restartedAny = true
 	b.delays.add(b.stranded)

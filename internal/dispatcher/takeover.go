@@ -80,7 +80,7 @@ func (ls *leaseKeeper) adopt(b *builder, lease *wire.Lease) *attempt {
 		return nil
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: ls.now}
-	a.saturated, a.routed = b.Saturated, routeOf(lease) != 0
+	a.saturated = b.Saturated
 	a.failedRuns = int(min(lease.GetFailedRuns(), step.MaxAttempts-1))
 	a.memory = min(max(lease.GetMemory(), 0), step.MaxMemory)
 	b.Work.attempts[a.name] = a

@@ -156,7 +156,6 @@ type build struct {
 	restarting bool           // a BuildRestarted is on its way into the ledger
 	restarts   map[string]int // by platform, in this epoch; at most MaxRestarts
 	outgrown   []platformNeed // of the steps that caused those
-	movedFor   fleet.Size     // the need of the step for which this cell last asked for one
 	stranded   delays         // of the wait that the coming restart ends
 	delays     delays         // before its earlier restarts; MaxDelay fails it
 

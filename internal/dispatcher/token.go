@@ -11,8 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A lease's token proves to any later epoch that its builder was given that step. Builders of every release send it
-// back, so from protocol 10 on it also carries the key of the step's command, which names the step's cell.
+// A lease's token proves to any later epoch that its builder was given that step. Builders send it back,
+// so it also carries the key of the step's command, which names the step's cell.
 
 const workspaceLeaseDomain = "quarry workspace lease 1\n"
 
@@ -41,23 +41,10 @@ func routeOf(lease *wire.Lease) route.Key {
 	return 0
 }
 
-// NameRoutes says that the cluster's protocol lets tokens and facts carry keys.
-func (ep *epoch) NameRoutes() { ep.namesRoutes = true }
-
-// routeOf returns the key of t's command, or 0 if that is unknown or may not be told.
+// routeOf returns the key of t's command, or 0 if that is unknown.
 func (ep *epoch) routeOf(t *task) route.Key {
-	if t.route == 0 && t.spec != nil && ep.namesRoutes {
+	if t.route == 0 && t.spec != nil {
 		t.route = route.Of(t.spec.Command)
 	}
 	return t.route
-}
-
-// Routed reports whether every lease carries its key, so that the farm may be divided.
-func (ep *epoch) Routed() bool {
-	if !ep.routed && ep.namesRoutes && ep.Fleet.Expected() == 0 {
-		ep.routed = !slices.ContainsFunc(ep.Fleet.Roster(), func(b *builder) bool {
-			return slices.ContainsFunc(attemptsOn(b), func(a *attempt) bool { return a.task != nil && !a.routed })
-		})
-	}
-	return ep.routed
 }

@@ -43,7 +43,7 @@ func newOperations() *operations {
 	})
 }
 
-// batchMark begins the nonce of a batch operation, whose name a gateway of release 0.9 can thus read.
+// batchMark begins the nonce of a batch operation.
 const batchMark = "batch."
 
 func newOperation(action content.Ref, request *repb.ExecuteRequest) operation {

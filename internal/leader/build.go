@@ -113,7 +113,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	for _, failure := range update.Failed {
 		b.failures.add(&step.Answer{ID: failure.ID, Failure: failure})
 	}
-	if len(update.Moves) > 0 && l.config.Ledger.MovesRecords() {
+	if len(update.Moves) > 0 {
 		l.host.Propose(&wire.Fact{Kind: &wire.Fact_RecordsMoved{RecordsMoved: &wire.RecordsMoved{Moves: update.Moves}}})
 	}
 	switch {

@@ -157,11 +157,6 @@ func (l *Leader) startEpoch(number int, post message.Post, lasting bool) {
 	c.stream = leaders
 	c.questions.Repeat()
 	l.Owner.Connect(number, owners)
-	if l.config.Ledger.Protocol() < 10 { // a shard of 0.9 states its wants again only on a new stream
-		for _, e := range l.evaluators {
-			l.dismiss(e)
-		}
-	}
 }
 
 func (l *Leader) endEpoch(number int) {

@@ -152,8 +152,6 @@ func (l *Leader) SetCells(cells int) (waitingFor string) {
 	switch l.considerDividing(0); {
 	case d.underWay:
 		return "the ledger to record the change"
-	case d.ordered:
-		return "the steps that began before the upgrade to end"
 	case !l.isSteady():
 		return "the builders to join their cells"
 	}
@@ -162,7 +160,7 @@ func (l *Leader) SetCells(cells int) (waitingFor string) {
 
 func (l *Leader) considerDividing(elapsed time.Duration) {
 	d, present := &l.division, l.cells.routes.Wire()
-	if d.underWay || l.config.Ledger.Protocol() < wire.CellsProtocol {
+	if d.underWay {
 		return
 	}
 	next := d.farm.Plan(present, d.fixed, d.hot)
@@ -170,9 +168,7 @@ func (l *Leader) considerDividing(elapsed time.Duration) {
 		d.dueFor, d.ordered, d.hot = 0, false, nil
 		return
 	}
-	// A lease from before protocol 10 does not say where its step belongs.
-	routed := present != nil || l.allCells(func(s *message.Summary) bool { return s.Routed })
-	if l.isIdle() || routed && (d.ordered || d.dueFor >= busyDivisionAfter) {
+	if l.isIdle() || d.ordered || d.dueFor >= busyDivisionAfter {
 		l.divide(next)
 	}
 }

@@ -94,6 +94,7 @@ type Leader struct {
 	host       Host
 	now        time.Duration // since the term began, in ticks
 	applied    uint64        // the index of the last fact that it has heard of
+	protocol   int           // under which its streams were opened, or 0 in a new cluster
 	serial     uint64        // numbers proposals
 	counts     Counts
 
@@ -135,8 +136,8 @@ func New(config Config, host Host) *Leader {
 		timekeeper: newTimekeeper(host, ledger, config.Retention),
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},
-		applied: ledger.Position().Facts,
-		cells:   cells{recording: map[message.Epoch]bool{}}, division: newDivision(ledger, config.Cells),
+		applied: ledger.Position().Facts, protocol: ledger.RecordedProtocol(),
+		cells: cells{recording: map[message.Epoch]bool{}}, division: newDivision(ledger, config.Cells),
 		bars:        map[string]bar{},
 		submissions: map[uint64]*submission{},
 		pinning:     map[uint64]func(state.Verdict){}, awaiting: map[uint64]func(){},
@@ -208,8 +209,7 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 				l.restarted(l.builds[outcome.Build.GetId()], outcome.Image)
 			}
 		case *wire.Fact_ProtocolRaised:
-			l.heedFloor()
-			l.considerDividing(0)
+			l.protocolRaised(int(fact.ProtocolRaised))
 		case *wire.Fact_FarmDivided:
 			l.divided(fact.FarmDivided)
 		case *wire.Fact_BuilderSeen:

@@ -48,15 +48,12 @@ func TestAnEvaluatorsOwnErrorIsNotBlamedOnTheCache(t *testing.T) {
 	}
 }
 
-func TestRecordsMoveOnlyOnceEverySchedulerKnowsOfGroups(t *testing.T) {
+func TestAnEvaluatorsMoveOfARecordReachesTheLedger(t *testing.T) {
 	h := newTerm(t, statetest.New(t))
 	own, b := h.connect("own"), h.submit("build")
 	group := content.Sum([]byte("group"))
-	for _, protocol := range []uint32{9, 10} {
-		statetest.Apply(t, h.ledger, 1, &wire.Fact{Kind: &wire.Fact_ProtocolRaised{ProtocolRaised: protocol}})
-		own.tell(b, shard.Update{Moves: []*wire.RecordMove{{Group: group[:], Index: 1}}})
-		if records, err := h.ledger.Records([]content.Digest{group}, 1); err != nil || (len(records[0]) > 0) != (protocol == 10) {
-			t.Errorf("at protocol %d the group has %v, %v", protocol, records, err)
-		}
+	own.tell(b, shard.Update{Moves: []*wire.RecordMove{{Group: group[:], Index: 1}}})
+	if records, err := h.ledger.Records([]content.Digest{group}, 1); err != nil || len(records[0]) == 0 {
+		t.Errorf("the group has %v, %v", records, err)
 	}
 }

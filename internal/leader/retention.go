@@ -14,8 +14,7 @@ func (l *Leader) KeptFor(asked time.Duration, priority wire.Priority) time.Durat
 	if asked == 0 && priority == wire.Batch {
 		asked = l.config.BatchRetention
 	}
-	brief := &wire.BuildAccepted{KeptFor: asked.Microseconds()}
-	if asked <= 0 || asked >= l.timekeeper.retentionTime() || !wire.Fits(brief, l.config.Ledger.Protocol()) {
+	if asked <= 0 || asked >= l.timekeeper.retentionTime() {
 		return 0
 	}
 	return asked

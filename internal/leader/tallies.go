@@ -10,7 +10,7 @@ import (
 func (l *Leader) RecordTallies(receipts []*wire.Receipt, done func()) {
 	fact := &wire.Fact{Stamped: receipts}
 	isNew := func(r *wire.Receipt) bool { return r.GetTally() > l.config.Ledger.Tally(r.GetNode()) }
-	if !slices.ContainsFunc(receipts, isNew) || !wire.Fits(fact, l.config.Ledger.Protocol()) {
+	if !slices.ContainsFunc(receipts, isNew) {
 		done()
 		return
 	}

@@ -30,9 +30,7 @@ type Summary struct {
 	Running int // steps on builders
 	// Ready says that the roll call has ended, in all cells.
 	Ready bool
-	// Routed says that each of its leases names the key of its command, so that its step can go to another cell.
-	Routed bool
-	Hot    []route.Key // the commands that have lately filled much of the cell
+	Hot   []route.Key // the commands that have lately filled much of the cell
 
 	// How well its host serves it:
 	Applied   uint64   // the index of the last fact that it has heard of

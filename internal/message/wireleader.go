@@ -57,7 +57,7 @@ func (r *Report) Wire() *wire.CellReport {
 	encoded := &wire.CellReport{Facts: r.Facts, Replies: each(r.Replies, fromFarmReply)}
 	if s := r.Summary; s != nil {
 		encoded.Summary = &wire.CellSummary{
-			Steps: int64(s.Steps), Lines: each(s.Lines, fromLine), Running: int64(s.Running), Ready: s.Ready, Routed: s.Routed,
+			Steps: int64(s.Steps), Lines: each(s.Lines, fromLine), Running: int64(s.Running), Ready: s.Ready, Routed: true,
 			Hot:     each(s.Hot, func(key route.Key) uint64 { return uint64(key) }),
 			Applied: s.Applied, Peers: int32(s.Peers), CacheDown: s.CacheDown, Unheard: s.Unheard,
 			ImagesSettled: s.ImagesSettled, CanaryImages: s.CanaryImages,
@@ -72,7 +72,7 @@ func ToReport(r *wire.CellReport) *Report {
 	if s := r.GetSummary(); s != nil {
 		report.Summary = &Summary{
 			Queues:  Queues{Steps: int(s.GetSteps()), Lines: each(s.GetLines(), toLine)},
-			Running: int(s.GetRunning()), Ready: s.GetReady(), Routed: s.GetRouted(),
+			Running: int(s.GetRunning()), Ready: s.GetReady(),
 			Hot:     each(s.GetHot(), func(key uint64) route.Key { return route.Key(key) }),
 			Applied: s.GetApplied(), Peers: int(s.GetPeers()), CacheDown: s.GetCacheDown(), Unheard: s.GetUnheard(),
 			ImagesSettled: s.GetImagesSettled(), CanaryImages: s.GetCanaryImages(),

@@ -132,9 +132,6 @@ func (t *term) setCells(ctx context.Context, cells uint32) (waitingFor string, e
 	if err := cluster.CheckCells(int(cells)); err != nil {
 		return "", invalid(err)
 	}
-	if err := t.checkFits(&wire.Fact{Kind: &wire.Fact_FarmDivided{FarmDivided: &wire.FarmDivided{}}}); err != nil {
-		return "", err
-	}
 	return ask(ctx, t, func() string { return t.leader.SetCells(int(cells)) })
 }
 

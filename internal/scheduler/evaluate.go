@@ -117,8 +117,8 @@ type shardStream struct {
 func (s *shardStream) Notify() { s.due.raise() }
 func (s *shardStream) HangUp() { s.hangUp() }
 
-// carryLocally is the carrier to this scheduler's shard. It encodes nothing.
-func (s *scheduler) carryLocally(ctx context.Context, from link) {
+// carryToShard joins an owner's link to this scheduler's shard. It encodes nothing.
+func (s *scheduler) carryToShard(ctx context.Context, from link) {
 	stream := &shardStream{newSignal(), from.hangUp}
 	s.shard.Connect(stream, from.term, from.index)
 	defer s.shard.Disconnect(stream)
@@ -135,8 +135,8 @@ func (s *scheduler) carryLocally(ctx context.Context, from link) {
 	}
 }
 
-// Evaluate implements wire.EvaluationServer.
-func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
+// Own implements wire.EvaluationServer. Its first message names an owner.
+func (s *scheduler) Own(call wire.Evaluation_OwnServer) error {
 	hello := &wire.EvaluatorOrders{}
 	if err := wire.ReceivePieces(call, hello, func() {}); err != nil {
 		return err
@@ -150,10 +150,6 @@ func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
 			return wire.SendInPieces(call, encoder.Encode(report))
 		},
 	}
-	carry := s.carryLocally
-	if hello.GetOwner() != 0 {
-		carry = s.owning(hello.GetOwner(), carry)
-	}
 
 	// Neither Recv nor Send heeds ctx, but both end when this call returns.
 	go func() {
@@ -164,11 +160,8 @@ func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
 	}()
 	go func() {
 		defer hangUp()
-		carry(ctx, from)
+		s.carryToOwner(ctx, from, hello.GetOwner())
 	}()
 	<-ctx.Done()
 	return status.Error(codes.Unavailable, "the scheduler gave up on this stream")
 }
-
-// Own implements wire.EvaluationServer. Its first message names an owner.
-func (s *scheduler) Own(call wire.Evaluation_OwnServer) error { return s.Evaluate(call) }

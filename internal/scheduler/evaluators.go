@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -59,9 +57,7 @@ func (t *term) atOwner(
 }
 
 func (t *term) employEvaluators() {
-	go t.employ(t.ctx, t.config.Name, func(owner uint64) (carrier, owners) {
-		return t.owning(owner, t.carryLocally), &t.owners
-	})
+	go t.employ(t.ctx, t.config.Name, &t.owners, t.carryToOwner)
 	dismiss := map[string]context.CancelFunc{}
 	for {
 		members, outdated := t.roster.Current()
@@ -83,11 +79,13 @@ func (t *term) employEvaluators() {
 	}
 }
 
-// employ keeps one stream open. For each, route says how it goes, and where the owner with that number will be.
-func (t *term) employ(ctx context.Context, name string, route func(owner uint64) (carrier, owners)) {
+// employ keeps one stream open. carry takes each to a new owner with that number, which is then among owners.
+func (t *term) employ(ctx context.Context, name string, owners owners, carry func(context.Context, link, uint64)) {
 	for ; ctx.Err() == nil; _ = sleep(ctx, reopenPause) {
 		ctx, hangUp := context.WithCancel(ctx)
-		stream := &evaluatorStream{ctx: ctx, outbox: newMailbox[*shard.Orders](), hangUp: hangUp, owner: rand.Uint64() | 1}
+		stream := &evaluatorStream{
+			ctx: ctx, outbox: newMailbox[*shard.Orders](), hangUp: hangUp, owners: owners, owner: rand.Uint64() | 1,
+		}
 		from := link{
 			term: t.number, orders: stream.outbox, hangUp: hangUp,
 			hear: func(ctx context.Context, report *shard.Report) error {
@@ -95,11 +93,9 @@ func (t *term) employ(ctx context.Context, name string, route func(owner uint64)
 			},
 			underWay: func() { t.post(func() { t.leader.ReportUnderWay(stream.evaluator, stream) }) },
 		}
-		var carry carrier
-		carry, stream.owners = route(stream.owner)
 		err := do(ctx, t, func() { stream.evaluator, from.index = t.leader.ConnectEvaluator(name, stream) })
 		if err == nil {
-			carry(ctx, from)
+			carry(ctx, from, stream.owner)
 		}
 		hangUp()
 		t.post(func() { t.leader.DisconnectEvaluator(stream.evaluator, stream) })
@@ -113,27 +109,17 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 		return
 	}
 	defer connection.Close()
-	client, lacksOwner := wire.NewEvaluationClient(connection), false
-	t.employ(ctx, member.Name, func(owner uint64) (carrier, owners) {
-		if lacksOwner {
-			lacksOwner = false // the stream ends when it is upgraded
-			carry := func(ctx context.Context, from link) { _ = callShard(ctx, client.Evaluate, from, 0) }
-			return t.owning(owner, carry), &t.owners
-		}
-		return func(ctx context.Context, from link) {
-			lacksOwner = status.Code(callShard(ctx, client.Own, from, owner)) == codes.Unimplemented
-		}, peerOwners{wire.NewOwnersClient(connection)}
+	client, owners := wire.NewEvaluationClient(connection), peerOwners{wire.NewOwnersClient(connection)}
+	t.employ(ctx, member.Name, owners, func(ctx context.Context, from link, owner uint64) {
+		_ = callShard(ctx, client, from, owner) // the next stream is opened whatever has ended this one
 	})
 }
 
 // callShard carries a link to another scheduler, and returns why that has ended.
-func callShard(
-	ctx context.Context, method func(context.Context, ...grpc.CallOption) (wire.Evaluation_EvaluateClient, error),
-	from link, owner uint64,
-) error {
+func callShard(ctx context.Context, client wire.EvaluationClient, from link, owner uint64) error {
 	ctx, cancel := whileWide(ctx) // its reports would take a quarter of a narrow link
 	defer cancel()
-	call, err := method(ctx, grpc.WaitForReady(true))
+	call, err := client.Own(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}

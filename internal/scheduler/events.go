@@ -116,7 +116,7 @@ func (e *eventStream) finish(ctx context.Context) (complete bool, err error) {
 func (e *eventStream) recordFailures(ctx context.Context, failures []*wire.Failure) (err error) {
 	t, told := e.term, &wire.FailuresTold{Build: e.build, Failures: failures[:min(len(failures), graph.MaxFailures)]}
 	fact := &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}}
-	if len(failures) == 0 || !wire.Fits(fact, t.ledger.State().Protocol()) {
+	if len(failures) == 0 {
 		return nil
 	}
 	shown := func() bool {

@@ -24,9 +24,6 @@ type link struct {
 	hangUp   context.CancelFunc
 }
 
-// A carrier joins a link to a shard, until that fails or ctx ends.
-type carrier func(ctx context.Context, from link)
-
 // An ownerHost runs one ShardOwner. Only its loop may call that; others reach it through post and ask.
 type ownerHost struct {
 	*scheduler
@@ -47,34 +44,32 @@ func (o *hostedOwners) find(number uint64) *ownerHost {
 	return host
 }
 
-// owning returns a carrier that puts an owner before another.
-func (s *scheduler) owning(number uint64, next carrier) carrier {
-	return func(ctx context.Context, from link) {
-		ctx, stop := context.WithCancel(ctx)
+// carryToOwner joins a link to this scheduler's shard through a new owner, until that fails or ctx ends.
+func (s *scheduler) carryToOwner(ctx context.Context, from link, number uint64) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	h := &ownerHost{scheduler: s, ctx: ctx, events: newMailbox[func()]()}
+	reports, orders := newMailbox[*shard.Report](), newMailbox[*shard.Orders]()
+	h.owner = owner.NewShardOwner(owner.ShardConfig{
+		ToLeader: reports.put, ToShard: orders.put, Dial: h.dial, Now: time.Now, AtWork: s.box.Note,
+		AuditsUntil: func() content.Period { return leader.AuditsUntil(s.ledger.State()) },
+	})
+	s.owners.byNumber.Store(number, h)
+	defer s.owners.byNumber.Delete(number)
+	go runLoop(ctx, "owner", h.events, h.owner.Tick, h.owner.Flush)
+	go from.orders.drain(ctx, func(orders *shard.Orders) error {
+		h.post(func() { h.owner.HearLeader(orders) })
+		return nil
+	})
+	go func() {
 		defer stop()
-		h := &ownerHost{scheduler: s, ctx: ctx, events: newMailbox[func()]()}
-		reports, orders := newMailbox[*shard.Report](), newMailbox[*shard.Orders]()
-		h.owner = owner.NewShardOwner(owner.ShardConfig{
-			ToLeader: reports.put, ToShard: orders.put, Dial: h.dial, Now: time.Now, AtWork: s.box.Note,
-			AuditsUntil: func() content.Period { return leader.AuditsUntil(s.ledger.State()) },
-		})
-		s.owners.byNumber.Store(number, h)
-		defer s.owners.byNumber.Delete(number)
-		go runLoop(ctx, "owner", h.events, h.owner.Tick, h.owner.Flush)
-		go from.orders.drain(ctx, func(orders *shard.Orders) error {
-			h.post(func() { h.owner.HearLeader(orders) })
-			return nil
-		})
-		go func() {
-			defer stop()
-			reports.drain(ctx, func(report *shard.Report) error { return from.hear(ctx, report) })
-		}()
-		onward := from
-		onward.orders, onward.hear = orders, func(ctx context.Context, report *shard.Report) error {
-			return do(ctx, h, func() { h.owner.HearShard(report) })
-		}
-		next(ctx, onward)
+		reports.drain(ctx, func(report *shard.Report) error { return from.hear(ctx, report) })
+	}()
+	onward := from
+	onward.orders, onward.hear = orders, func(ctx context.Context, report *shard.Report) error {
+		return do(ctx, h, func() { h.owner.HearShard(report) })
 	}
+	s.carryToShard(ctx, onward)
 }
 
 // A cellStream is an owner's end of its stream to a cell.

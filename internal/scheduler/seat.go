@@ -2,9 +2,10 @@ package scheduler
 
 import (
 	"context"
-	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -43,26 +44,14 @@ func (s *scheduler) Seat(request *wire.SeatRequest, stream wire.Dispatch_SeatSer
 	})
 }
 
-// oldBuilderStay is for how long a cell stays with the leader once a builder of 0.9 has come to it: for the
-// rest of the term.
-const oldBuilderStay = 365 * 24 * time.Hour
-
-// cellOfBuilder returns the cell that a call of Work names. A builder of 0.9 names none, and speaks only to the leader.
-func (s *scheduler) cellOfBuilder(ctx context.Context, state *wire.BuilderState) (c *cellHost, err error) {
-	if named := metadata.ValueFromIncomingContext(ctx, wire.EpochKey); len(named) == 1 {
-		c = s.cells.await(ctx, func(c *cellHost) bool { return c.name.epoch.String() == named[0] })
-	} else {
-		err = s.lead(ctx, func(ctx context.Context, t *term) error {
-			given, err := t.seat(ctx, state)
-			if err == nil {
-				t.post(func() { t.leader.Recall(given.Epoch, oldBuilderStay) })
-				c = s.cells.find(given.Epoch)
-			}
-			return err
-		})
+// cellOfBuilder returns the cell that a call of Work names.
+func (s *scheduler) cellOfBuilder(ctx context.Context) (*cellHost, error) {
+	named := metadata.ValueFromIncomingContext(ctx, wire.EpochKey)
+	if len(named) != 1 {
+		return nil, status.Error(codes.InvalidArgument, "the builder names no cell: it must ask for a seat first")
 	}
-	if c == nil && err == nil {
-		err = errEpochEnded
+	if c := s.cells.await(ctx, func(c *cellHost) bool { return c.name.epoch.String() == named[0] }); c != nil {
+		return c, nil
 	}
-	return c, err
+	return nil, errEpochEnded
 }

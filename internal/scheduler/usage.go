@@ -121,9 +121,6 @@ func (t *term) closePage(early bool) error {
 	changes, number := t.usage.Close(t.moment(), state.Retention(), early)
 	if changes == nil {
 		return nil
-	} else if !state.KeepsUsage() {
-		t.usage.Owe()
-		return nil
 	}
 	return t.apply(t.ctx, &wire.Fact{Kind: &wire.Fact_UsageNoted{UsageNoted: changes}}, func() bool {
 		has, err := state.HasUsagePage(number)
@@ -150,7 +147,7 @@ func (s *scheduler) Usage(ctx context.Context, request *wire.UsageRequest) (answ
 			return err
 		}
 		answer = t.usage.Since(time.Now(), window, int(request.GetRows()))
-		answer.Lasting = t.ledger.State().KeepsUsage()
+		answer.Lasting = true
 		return nil
 	})
 	return answer, err

@@ -38,7 +38,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		return err
 	}
 	screen(hello, s.ledger.State().Protocol())
-	c, err := s.cellOfBuilder(ctx, hello.GetState())
+	c, err := s.cellOfBuilder(ctx)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type EvaluatorOrders struct {
 	// The first message has only these three.
 	Term          uint64          `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64          `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Owner         uint64          `protobuf:"fixed64,13,opt,name=owner,proto3" json:"owner,omitempty"` // for Own: the number by which the leader names that owner
+	Owner         uint64          `protobuf:"fixed64,13,opt,name=owner,proto3" json:"owner,omitempty"` // the number by which the leader names that owner
 	Reset_        bool            `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"`
 	Verified      uint64          `protobuf:"varint,4,opt,name=verified,proto3" json:"verified,omitempty"`
 	Dropped       []uint64        `protobuf:"varint,5,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
@@ -715,7 +715,7 @@ type EvaluationUpdate struct {
 	Upcoming      []*Task         `protobuf:"bytes,8,rep,name=upcoming,proto3" json:"upcoming,omitempty"` // with only a name, a command, an image and some inputs
 	GaveUp        bool            `protobuf:"varint,9,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	Lapsed        [][]byte        `protobuf:"bytes,150,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
-	AbsentAt      uint64          `protobuf:"varint,10,opt,name=absent_at,json=absentAt,proto3" json:"absent_at,omitempty"` // a ledger index at which the trace had no entry for any of the wants; release 0.9 gives 0
+	AbsentAt      uint64          `protobuf:"varint,10,opt,name=absent_at,json=absentAt,proto3" json:"absent_at,omitempty"` // a ledger index at which the trace had no entry for any of the wants
 	Moves         []*RecordMove   `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
 	Failed        []*Failure      `protobuf:"bytes,20,rep,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -29,9 +29,9 @@ const (
 //
 // What the leader calls on the other schedulers. Package evaluator/shard says what the fields mean.
 type EvaluationClient interface {
-	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
+	// No scheduler serves this. A leader of 0.10 calls it only if Own is refused.
 	Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
-	// The same, but the scheduler runs the owner of its builds. Release 0.9 lacks this, so its leader runs that owner.
+	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
 	Own(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
 }
 
@@ -75,9 +75,9 @@ type Evaluation_OwnClient = grpc.BidiStreamingClient[Piece, Piece]
 //
 // What the leader calls on the other schedulers. Package evaluator/shard says what the fields mean.
 type EvaluationServer interface {
-	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
+	// No scheduler serves this. A leader of 0.10 calls it only if Own is refused.
 	Evaluate(grpc.BidiStreamingServer[Piece, Piece]) error
-	// The same, but the scheduler runs the owner of its builds. Release 0.9 lacks this, so its leader runs that owner.
+	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
 	Own(grpc.BidiStreamingServer[Piece, Piece]) error
 	mustEmbedUnimplementedEvaluationServer()
 }

@@ -351,7 +351,7 @@ type CellSummary struct {
 	Lines         []*PoolLine            `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
 	Running       int64                  `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
 	Ready         bool                   `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
-	Routed        bool                   `protobuf:"varint,5,opt,name=routed,proto3" json:"routed,omitempty"`
+	Routed        bool                   `protobuf:"varint,5,opt,name=routed,proto3" json:"routed,omitempty"` // always set, since a leader of 0.10 divides no busy farm without it
 	ImagesSettled bool                   `protobuf:"varint,6,opt,name=images_settled,json=imagesSettled,proto3" json:"images_settled,omitempty"`
 	CanaryImages  []*PlatformImage       `protobuf:"bytes,7,rep,name=canary_images,json=canaryImages,proto3" json:"canary_images,omitempty"`
 	Hot           []uint64               `protobuf:"fixed64,8,rep,packed,name=hot,proto3" json:"hot,omitempty"`

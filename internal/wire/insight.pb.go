@@ -246,7 +246,7 @@ type BuildsPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Builds        []*BuildSummary        `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
 	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`                         // 0 after the last page
-	BySource      bool                   `protobuf:"varint,3,opt,name=by_source,json=bySource,proto3" json:"by_source,omitempty"` // the leader heeds commit, file and target, as that of release 0.9 does not
+	BySource      bool                   `protobuf:"varint,3,opt,name=by_source,json=bySource,proto3" json:"by_source,omitempty"` // always set, since a client of 0.10 demands it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,7 +1586,7 @@ type LogPiece struct {
 	Attempt       string                 `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`                                   // changes when the step starts again
 	Builder       string                 `protobuf:"bytes,5,opt,name=builder,proto3" json:"builder,omitempty"`                                   // only in a piece that says where an attempt runs
 	Waits         bool                   `protobuf:"varint,6,opt,name=waits,proto3" json:"waits,omitempty"`                                      // the step is on no builder
-	FailedAttempt uint32                 `protobuf:"varint,8,opt,name=failed_attempt,json=failedAttempt,proto3" json:"failed_attempt,omitempty"` // as asked for, which a leader of release 0.9 does not heed
+	FailedAttempt uint32                 `protobuf:"varint,8,opt,name=failed_attempt,json=failedAttempt,proto3" json:"failed_attempt,omitempty"` // as asked for, since a client of 0.10 demands it
 	Earlier       bool                   `protobuf:"varint,7,opt,name=earlier,proto3" json:"earlier,omitempty"`                                  // with builder: what follows is the log of the run that a check compares with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

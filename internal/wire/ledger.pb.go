@@ -778,7 +778,7 @@ type Fitness struct {
 	Delay         int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`                             // microseconds: a round trip to most voters, plus cache_delay
 	CacheDelay    int64                  `protobuf:"varint,7,opt,name=cache_delay,json=cacheDelay,proto3" json:"cache_delay,omitempty"` // a round trip to two cache nodes
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                             // its time of day, in Unix seconds, or 0 from release 0.8
-	Sync          int64                  `protobuf:"varint,9,opt,name=sync,proto3" json:"sync,omitempty"`                               // nanoseconds that a sync of its disk has lately taken, or 0 from release 0.9
+	Sync          int64                  `protobuf:"varint,9,opt,name=sync,proto3" json:"sync,omitempty"`                               // nanoseconds that a sync of its disk has lately taken
 	SlowDisk      bool                   `protobuf:"varint,10,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	Narrow        bool                   `protobuf:"varint,11,opt,name=narrow,proto3" json:"narrow,omitempty"` // as in Standing
 	unknownFields protoimpl.UnknownFields

@@ -23,7 +23,7 @@ const (
 
 type UsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Minutes       int64                  `protobuf:"varint,1,opt,name=minutes,proto3" json:"minutes,omitempty"` // to look back; for release 0.9
+	Minutes       int64                  `protobuf:"varint,1,opt,name=minutes,proto3" json:"minutes,omitempty"` // to look back, if there is no window
 	Window        int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`   // the same, and it goes first
 	Rows          int32                  `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`       // the most in each list of steps, and of labels; 0: ten
 	unknownFields protoimpl.UnknownFields
@@ -96,8 +96,8 @@ type FarmUsage struct {
 	PlatformPoints []*UsagePoint          `protobuf:"bytes,10,rep,name=platform_points,json=platformPoints,proto3" json:"platform_points,omitempty"` // by platform, and then by time. A stretch with no leader has none
 	Labels         []*UserUsage           `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty"`                                       // the heaviest first
 	Costliest      []*StepUsage           `protobuf:"bytes,12,rep,name=costliest,proto3" json:"costliest,omitempty"`
-	Summed         bool                   `protobuf:"varint,13,opt,name=summed,proto3" json:"summed,omitempty"`   // by a leader that counts builds and flaky runs, as that of release 0.9 does not
-	Lasting        bool                   `protobuf:"varint,14,opt,name=lasting,proto3" json:"lasting,omitempty"` // it is in the ledger, which it cannot be during an upgrade from 0.9
+	Summed         bool                   `protobuf:"varint,13,opt,name=summed,proto3" json:"summed,omitempty"`   // always set, since a client of 0.10 demands it
+	Lasting        bool                   `protobuf:"varint,14,opt,name=lasting,proto3" json:"lasting,omitempty"` // likewise
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

@@ -83,16 +83,21 @@ func TestGosCompilerIsHeardOnEveryMachine(t *testing.T) {
 	}
 }
 
-// Release 0.8 shared every result. The cluster is of 0.9, which serves both clients.
+// Release 0.8 shared every result. The cluster begins as one of 0.9, which serves that client.
 func TestWhatReleaseEightSharedForGoIsNoHit(t *testing.T) {
 	t.Parallel()
-	old, ours := harness.ProgramAt(t, "da274770"), harness.Program(t)
-	w := harness.UpWith(t, harness.ProgramAt(t, "6021fa1d"), harness.TempDir(t),
-		"--builders", "0", "--schedulers", "1", "--caches", "1", "--gateways", "1").Workspace(t)
+	dir := harness.TempDir(t)
+	c := harness.UpWith(t, harness.ProgramAt(t, harness.NinthRelease), dir,
+		"--builders", "0", "--schedulers", "1", "--caches", "1", "--gateways", "1")
+	w := c.Workspace(t)
 	w.Write("go.mod", "module m\n")
 	w.Write("m.go", "package m")
-	for _, program := range []string{old, ours} {
+	compile := func(program string) {
 		equal(t, "compiled first", onNewMachine(t, w, program, "go build -v ."), "m\n")
 		equal(t, "compiled again", onNewMachine(t, w, program, "go build -v ."), "")
 	}
+	compile(harness.ProgramAt(t, "da274770"))
+	c.Process().Terminate().Expect(t, 0)
+	harness.UpIn(t, dir)
+	compile(harness.Program(t))
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -145,14 +146,20 @@ func TestNothingAnswersWithoutACredential(t *testing.T) {
 
 func TestBuilderCannotReportAStepThatItWasNotLeased(t *testing.T) {
 	c, w := onOwn(t, small()...)
-	stream, err := wire.NewDispatchClient(dialAs(t, c, trust.RoleBuilder, trust.RoleScheduler)).Work(t.Context())
-	harness.Check(t, err)
 	id := content.Sum([]byte("a step"))
+	state := &wire.BuilderState{Platform: "other", Image: id[:], Slots: 1}
+	dispatch := wire.NewDispatchClient(dialAs(t, c, trust.RoleBuilder, trust.RoleScheduler))
+	seats, err := dispatch.Seat(t.Context(), &wire.SeatRequest{State: state})
+	harness.Check(t, err)
+	seat, err := seats.Recv()
+	harness.Check(t, err)
+	stream, err := dispatch.Work(metadata.AppendToOutgoingContext(t.Context(), wire.EpochKey, seat.GetEpoch()))
+	harness.Check(t, err)
 	report := &wire.Report{
 		Lease:   &wire.Lease{Name: &wire.LeaseName{Term: 1, Serial: 1}, Id: id[:], Token: id[:]},
 		Outcome: &wire.Report_Success{Success: &wire.Success{}},
 	}
-	harness.Check(t, wire.SendInPieces(stream, &wire.BuilderMessage{State: &wire.BuilderState{Platform: "other", Image: id[:], Slots: 1}, Reports: []*wire.Report{report}}))
+	harness.Check(t, wire.SendInPieces(stream, &wire.BuilderMessage{State: state, Reports: []*wire.Report{report}}))
 	for {
 		message := &wire.LeaderMessage{}
 		harness.Check(t, wire.ReceivePieces(stream, message, func() {}))

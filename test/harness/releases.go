@@ -13,6 +13,9 @@ import (
 // LastRelease is the commit of 0.10.
 const LastRelease = "f7f284b4"
 
+// NinthRelease is the commit of 0.9.
+const NinthRelease = "6021fa1d"
+
 var programsAt sync.Map // from a commit to the function that builds it once
 
 // ProgramAt returns the path of quarry as it was at a commit of this repository, which it builds once.

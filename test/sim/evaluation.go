@@ -11,7 +11,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/leader"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
-	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
@@ -152,11 +151,8 @@ func (t *term) employEvaluators() {
 }
 
 func (t *term) employ(peer *scheduler) {
-	near, host := &evaluatorStream{term: t, peer: peer, heard: t.age}, t.schedulerLife
-	if !t.cluster.shape.upgrading || t.replica.State().Protocol() == version.Protocol { // or else it is of 0.9
-		host = peer.life
-	}
-	o := startOwner(host, near, peer.life)
+	near := &evaluatorStream{term: t, peer: peer, heard: t.age}
+	o := startOwner(peer.life, near)
 	near.end, o.toLeader = kernel.Connect(t.Process, o.Process)
 	near.owner, near.end.OnClose, o.toLeader.OnClose = o, near.HangUp, o.end
 	t.employed[peer.Name], t.streams = near, append(t.streams, near.end)

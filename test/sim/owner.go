@@ -36,9 +36,9 @@ type ownerLife struct {
 }
 
 // startOwner puts an owner on a scheduler, between a leader's stream and a shard.
-func startOwner(on *schedulerLife, from *evaluatorStream, to *schedulerLife) *ownerLife {
+func startOwner(on *schedulerLife, from *evaluatorStream) *ownerLife {
 	o := &ownerLife{schedulerLife: on, activities: map[shard.Handle]shard.Activity{}}
-	o.toShard = connectShard(o, to)
+	o.toShard = connectShard(o, on)
 	o.owner = owner.NewShardOwner(owner.ShardConfig{
 		ToLeader: from.carryReport, ToShard: o.toShard.send, Dial: o.dial, Now: on.Wall,
 		AuditsUntil: func() content.Period { return leader.AuditsUntil(on.replica.State()) },

@@ -31,8 +31,7 @@ func nextImages() []content.Digest {
 // upgradeStorm restarts every node in turn under builds, mostly beside a storm's faults.
 func upgradeStorm(c *cluster) {
 	s := randomShape(c)
-	// Only a cluster that has the protocol is divided, so with cells that is mostly raised first.
-	s.builders, s.upgrading = s.builders+1, c.cells == 0 || c.Chance(4)
+	s.builders, s.upgrading = s.builders+1, true
 	c.found(s)
 	c.workload.spread = 100 * time.Millisecond << c.Random.IntN(5)
 	n, length := &nemesis{cluster: c}, 6*time.Second+c.Within(8*time.Second)

@@ -8,7 +8,9 @@ import (
 
 func TestARepeatedKeyGivesTheBuildOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	for release, commit := range map[string]string{"0.7": "81a2d7cf", "0.8": "da274770", "0.9": "6021fa1d"} {
+	for release, commit := range map[string]string{
+		"0.7": "81a2d7cf", "0.8": "da274770", "0.9": harness.NinthRelease, "0.10": harness.LastRelease,
+	} {
 		t.Run(release, func(t *testing.T) {
 			program, dir := harness.ProgramAt(t, commit), harness.TempDir(t)+"/farm"
 			c := harness.UpWith(t, program, dir, "--schedulers=1", "--caches=1", "--builders=1")

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
-// The last release guessed the options, so they are asked about once. Its records and variables still serve.
+// Release 0.9 guessed the options, so they are asked about once. Its records and variables still serve.
 func TestABuildDirectoryOfTheLastReleaseGoesOn(t *testing.T) {
 	testkit.Need(t, "cmake", "ninja")
 	t.Parallel()
@@ -19,7 +19,7 @@ func TestABuildDirectoryOfTheLastReleaseGoesOn(t *testing.T) {
 		shell := exec.Command("sh", "-ec", line)
 		shell.Dir, shell.Env = dir, []string{
 			"PATH=/usr/local/bin:/usr/bin:/bin", "HOME=" + dir + "/home",
-			"OLD=" + harness.ProgramAt(t, harness.LastRelease), "NEW=" + harness.Program(t),
+			"OLD=" + harness.ProgramAt(t, harness.NinthRelease), "NEW=" + harness.Program(t),
 		}
 		output, err := shell.CombinedOutput()
 		if err != nil {

@@ -45,7 +45,7 @@ func TestPinsOfTheLastReleaseComeThroughWhole(t *testing.T) {
 	kinds.ExpectSame("after the upgrade")
 }
 
-// Release 0.8 stored no list of what a pin keeps. Its cluster is stopped, and skips 0.9.
+// Release 0.8 stored no list of what a pin keeps. Its cluster is stopped, and skips two releases.
 func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 	t.Parallel()
 	const eighth = 8
@@ -54,7 +54,7 @@ func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 		"--schedulers=3", "--caches=3", "--builders=1", "--slots=4", "--retention=5s")
 	f.launchAll()
 	w := f.client(f.old)
-	w.Program = harness.ProgramAt(t, "6021fa1d") // it speaks to both, so that their answers have the same fields
+	w.Program = harness.ProgramAt(t, harness.NinthRelease) // its answers have the fields of later ones
 	roll := f.rollSchedulers
 	kinds := harness.NewKinds(w)
 	w.OutlastRetention()
@@ -71,7 +71,7 @@ func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 		}
 		f.launch(node, f.next)
 	}
-	f.admin = f.client(f.next)
+	f.admin, w.Program = f.client(f.next), harness.ProgramAt(t, harness.LastRelease)
 	f.AwaitSynced(t)
 	f.awaitRise()
 	kinds.Disturb()

@@ -16,9 +16,6 @@ func TestUsageFromTheMidstOfAnUpgradeLastsOnceThatHasEnded(t *testing.T) {
 	w.Build(w.WriteRecipe("build.json", harness.Only(harness.Shell("touch out", nil))), "--label", "when=midway")
 	counted := func() bool { return strings.Contains(w.Quarry("usage", "--labels").Expect(t, 0).Stdout, "when=midway") }
 	harness.Await(t, "the build to count", counted)
-	if told := w.Quarry("usage").Stderr; !strings.Contains(told, "cache-1 is of release 0.9") {
-		t.Errorf("beside an old cache node, usage says: %s", told)
-	}
 	f.move(f.next, f.Role("cache")[0], f.Role("builder")[0])
 	f.awaitRise()
 	w.Build("build.json", "--label", "when=after")

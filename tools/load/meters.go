@@ -205,7 +205,7 @@ func (w window) costs(builds int) string {
 	_ = table.Flush() // a Builder takes every write
 	text.WriteString(w.busiestLoop())
 	count := func(what string) float64 { return total(nodes, "quarry_"+what+"_total") }
-	if count("wants") > 0 { // release 0.9 has none of these
+	if count("wants") > 0 { // the window may have had no step
 		_, _ = fmt.Fprintf(&text, "\nfor each step: %.1f wants, %.1f hints, %.2f prefetches, "+
 			"and %.1f messages from builders and %.1f to them\n"+
 			"%.0f evaluations, of which the leader took %.0f, and %.0f were repeated",

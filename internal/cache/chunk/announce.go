@@ -38,7 +38,7 @@ func GoAhead(offset int64) metadata.MD {
 	return metadata.Pairs(goAheadHeader, "1", offsetHeader, strconv.FormatInt(offset, 10))
 }
 
-// IsGoAhead reports whether a response header asks for the bytes, and from where on. A node of release 0.9 wants all.
+// IsGoAhead reports whether a response header asks for the bytes, and from where on.
 func IsGoAhead(header metadata.MD) (offset int64, asks bool) {
 	for _, text := range header[offsetHeader] {
 		offset, _ = strconv.ParseInt(text, 10, 64) // after nonsense, the digest does not match

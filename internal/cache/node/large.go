@@ -1,11 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 
 	"google.golang.org/grpc"
 
@@ -49,11 +47,7 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 		return chunk.ErrWriteOnce
 	}
 	t := n.takeUpload(ctx, message)
-	if message.GetUpload() == 0 { // a caller of release 0.9 begins anew
-		context.AfterFunc(ctx, t.abort)
-	} else {
-		context.AfterFunc(ctx, func() { n.uploads.leave(t, callerOf(ctx).gone) })
-	}
+	context.AfterFunc(ctx, func() { n.uploads.leave(t, callerOf(ctx).gone) })
 	select {
 	case <-t.begun:
 		if err = stream.SendHeader(chunk.GoAhead(t.offset())); err == nil {
@@ -80,7 +74,7 @@ func (n *node) takeUpload(ctx context.Context, first *wire.WriteLargeRequest) *t
 	charge, period := n.chargeFor(ctx, first)
 	ref, priority := content.Ref{Digest: wire.ToDigest(first.GetDigest()),
 		Size: first.GetSize()}, priorityOf(first.GetBulk())
-	name := uploadName{rpc.Caller(ctx).Name, cmp.Or(first.GetUpload(), rand.Uint64()), ref}
+	name := uploadName{rpc.Caller(ctx).Name, first.GetUpload(), ref}
 	return n.uploads.take(ctx, name, period, func(ctx context.Context, fill func(chunk.Writer) error) error {
 		return charge.end(n.blobs.WriteLarge(ctx, ref, charge.stamp, priority, charge.metered(ref.Digest, fill)))
 	})

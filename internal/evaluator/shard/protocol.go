@@ -60,7 +60,7 @@ type Orders struct {
 	Assigned   []*wire.Build
 	Deliveries []Delivery
 	// Restate, if set, has all builds state again those of their wants that it chooses. It is never encoded, since
-	// only a Shard of release 0.9 is in another process than its owner.
+	// a Shard is in the same process as its owner.
 	Restate func(*step.Task) bool
 }
 

@@ -26,9 +26,6 @@ const (
 	// how exact the start of a question's window is.
 	agePerLength = 12
 
-	// owedBytesAtOnce keeps a fact small, however long an upgrade took.
-	owedBytesAtOnce = 1 << 20
-
 	header = "quarry usage 1\n"
 )
 
@@ -53,7 +50,6 @@ type closedPage struct {
 	number uint64
 	extent
 	data []byte
-	owed bool // the ledger lacks it
 }
 
 // NewLog returns a log whose first page begins now.
@@ -64,7 +60,7 @@ func (l *Log) Restore(number uint64, data []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	stored, err := decode(data)
-	l.closed = append(l.closed, closedPage{number, extentOf(stored), slices.Clone(data), false}) // one that is unread expires
+	l.closed = append(l.closed, closedPage{number, extentOf(stored), slices.Clone(data)}) // one that is unread expires
 	l.recall(stored)
 	return err
 }
@@ -117,25 +113,11 @@ func (l *Log) Close(now Moment, retention time.Duration, early bool) (changes *w
 	}
 	changes = &wire.UsageNoted{Pages: map[uint64][]byte{}, Summed: l.summed}
 	l.age(now, retention, changes.GetPages())
-	for i, left := 0, owedBytesAtOnce; i < len(l.closed) && left > 0; i++ {
-		if p := &l.closed[i]; p.owed {
-			changes.Pages[p.number], p.owed, left = p.data, false, left-len(p.data)
-		}
-	}
 	l.open.extent = l.open.with(extentAt(now))
 	l.closed = append(l.closed, l.open.close(number))
 	changes.Pages[number] = l.closed[len(l.closed)-1].data
 	l.open, l.summed, l.lively = newPage(extentAt(now)), nil, false
 	return changes, number
-}
-
-// Owe notes that the ledger has none of the closed pages, as in an upgrade from 0.9. Close then returns them again.
-func (l *Log) Owe() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for i := range l.closed {
-		l.closed[i].owed = true
-	}
 }
 
 // age puts the pages that it changes in changed, and nil for those that it drops.
@@ -168,7 +150,7 @@ func merge(pages ...closedPage) *page {
 
 func (p *page) close(number uint64) closedPage {
 	data, _ := proto.MarshalOptions{}.MarshalAppend([]byte(header), p.stored()) // its texts are bytes, so it cannot fail
-	return closedPage{number, p.extent, data, false}
+	return closedPage{number, p.extent, data}
 }
 
 func decode(data []byte) (*wire.UsagePage, error) {

@@ -76,8 +76,13 @@ func (a *application) divide(fact *wire.FarmDivided) Outcome {
 		}
 		a.move(seen.GetName(), cell%max(fact.GetTable().GetCells(), 1))
 	}
+	a.endEpochs()
+	return put(a, disk.PrefixCells, a.cells, presentTable, fact.GetTable())
+}
+
+// endEpochs leaves no epoch that a later leader could go on with.
+func (a *application) endEpochs() {
 	for _, post := range sortedValues(a.posts) {
 		a.post(&wire.CellPost{Cell: post.GetCell()})
 	}
-	return put(a, disk.PrefixCells, a.cells, presentTable, fact.GetTable())
 }

@@ -44,9 +44,6 @@ func probesOf(list content.Digest) content.Digest {
 	return content.Sum(append([]byte(probesDomain), list[:]...))
 }
 
-// MovesRecords reports whether every scheduler knows the fact RecordsMoved.
-func (s *State) MovesRecords() bool { return s.hasRulesOf(10) }
-
 // Probes returns the probes that divide each family or group, as encoded records.
 func (s *State) Probes(lists []content.Digest) ([][][]byte, error) {
 	names := make([]content.Digest, len(lists))

@@ -63,6 +63,8 @@ func (a *application) raiseProtocol(protocol uint32) Outcome {
 	}
 	if protocol >= 10 && a.RecordedProtocol() == 0 {
 		a.noteFounding()
+	} else if protocol >= 11 {
+		a.endEpochs() // they began under the old protocol
 	}
 	a.batch.SetNumbers(protocolKey, uint64(protocol))
 	a.protocol.Store(uint64(protocol))

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// pathsLookedUp implements standin.Looks. A builder of release 0.9 tells of none.
+// pathsLookedUp implements standin.Looks.
 func pathsLookedUp() (paths []string) {
 	accesses, _ := tracer.Recall()
 	for _, access := range accesses {

@@ -57,9 +57,7 @@ func (l *Link) Attend(ctx context.Context, state func() *wire.BuilderState, conv
 	defer func() { current.leave() }()
 	return l.Do(ctx, 0, func(reign context.Context, leader *grpc.ClientConn) error {
 		seat, lasts, err := l.askForSeat(reign, leader, state())
-		if status.Code(err) == codes.Unimplemented { // a leader of 0.9 has one cell
-			return converse(reign, leader)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		if current != nil && !proto.Equal(current.seat, seat) {

@@ -24,3 +24,4 @@
 | [The sixth version's wrong entries would have stayed in use](../seventh-protocol.md) | The protocol is 7 and the behaviour 3, at the same cost. |
 | [A node that the fourth version drained is still waited for](../drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [Nodes and clients of the last release keep its bugs](../last-releases-bugs.md) | no fix is possible |
+| [Builds hung at the first division after an upgrade](../stream-outlasts-an-upgrade.md) | When the protocol rises, every epoch and every stream to an evaluator ends. |
