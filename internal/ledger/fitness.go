@@ -38,6 +38,9 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 			view.Own = view.Own.Narrowed()
 			l.inbox.post(func(r *replica.Replica) { r.Election.ExpectStalls() })
 		}
+		if !view.Own.Quorum {
+			l.inbox.post(func(r *replica.Replica) { r.Election.NoteStuck() })
+		}
 		announced := fromFitness(view.Own)
 		announced.Narrow = rpc.IsNarrow()
 		l.transport.Announce(announced)

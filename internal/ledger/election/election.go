@@ -49,6 +49,7 @@ type Timer struct {
 	attempts int  // terms and votes since there last was a leader
 	handOver tick // when the last hand-over began
 	pauses   pauses
+	blockage blockage
 	// slowLink is the silence that a slow link may cause, and counts until slowUntil.
 	slowLink, slowUntil tick
 	narrowUntil         tick // see ExpectStalls

@@ -237,10 +237,10 @@ func (r *Replica) stepDown() {
 	r.store.Fail(r.startRaft())
 }
 
-// Resign gives up the lead, if this node has it, and lets the others campaign first.
+// Resign gives up the lead, if this node has won it, and lets the others campaign first.
 func (r *Replica) Resign() {
-	if r.Lead.term != 0 {
-		slog.Warn("the hand-over is not getting through, so this leader resigns")
+	if r.node.Leader() == r.group.ID {
+		slog.Warn("this leader resigns, since its entries are not getting through")
 		r.stepDown()
 		r.Election.Postpone(election.ResignedTicks)
 	}
@@ -276,6 +276,9 @@ func (r *Replica) Tick() {
 	r.joining.tick()
 	r.tickProblem()
 	r.Election.Tick(r.joining.mayLead())
+	if r.Election.TickBlockage(r.store.Log.Last().Index) {
+		r.Resign()
+	}
 	r.Changes.tick()
 	r.catchUp.tick()
 }

@@ -55,3 +55,4 @@
 | [A stopped relay cost 40 s](../stopped-relay.md) | A relay's acknowledgements count only while every voter speaks. |
 | [A restore into files from `init --members` got no leader](../restore-with-changed-members.md) | refused by name |
 | [Each difference wrote a build's failures again](../differences-rewrite-failures.md) | A record is stored without its told failures |
+| [A leader that could commit nothing kept the lead](../leader-that-commits-nothing.md) | It resigns after 3 s of stuck entries, however the others are placed. |
