@@ -474,6 +474,7 @@ type EvaluatorLoad struct {
 	Orders        uint64                 `protobuf:"varint,8,opt,name=orders,proto3" json:"orders,omitempty"`                               // how many it has received on this stream, besides the first
 	CellWait      int64                  `protobuf:"varint,9,opt,name=cell_wait,json=cellWait,proto3" json:"cell_wait,omitempty"`           // microseconds
 	CellSilence   int64                  `protobuf:"varint,10,opt,name=cell_silence,json=cellSilence,proto3" json:"cell_silence,omitempty"` // likewise
+	StepsBytes    int64                  `protobuf:"varint,11,opt,name=steps_bytes,json=stepsBytes,proto3" json:"steps_bytes,omitempty"`    // the memory that its scheduler has for waiting steps; 0 from protocol 10
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,13 @@ func (x *EvaluatorLoad) GetCellWait() int64 {
 func (x *EvaluatorLoad) GetCellSilence() int64 {
 	if x != nil {
 		return x.CellSilence
+	}
+	return 0
+}
+
+func (x *EvaluatorLoad) GetStepsBytes() int64 {
+	if x != nil {
+		return x.StepsBytes
 	}
 	return 0
 }
@@ -1031,7 +1039,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x06deaths\x18\b \x03(\v2\x10.quarry.v1.DeathR\x06deaths\x12,\n" +
 	"\astamped\x18\t \x03(\v2\x12.quarry.v1.ReceiptR\astamped\"\x1d\n" +
 	"\x05Death\x12\x14\n" +
-	"\x05marks\x18\x01 \x03(\x06R\x05marks\"\xa0\x02\n" +
+	"\x05marks\x18\x01 \x03(\x06R\x05marks\"\xc1\x02\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1e\n" +
 	"\n" +
@@ -1046,7 +1054,9 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x06orders\x18\b \x01(\x04R\x06orders\x12\x1b\n" +
 	"\tcell_wait\x18\t \x01(\x03R\bcellWait\x12!\n" +
 	"\fcell_silence\x18\n" +
-	" \x01(\x03R\vcellSilence\"\xa8\x02\n" +
+	" \x01(\x03R\vcellSilence\x12\x1f\n" +
+	"\vsteps_bytes\x18\v \x01(\x03R\n" +
+	"stepsBytes\"\xa8\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +

@@ -1153,6 +1153,7 @@ func (x *LateRun) GetTook() int64 {
 type CellHoldings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pools         []*PoolHoldings        `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
+	Unstoppable   []*UnstoppableHolding  `protobuf:"bytes,2,rep,name=unstoppable,proto3" json:"unstoppable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1195,89 @@ func (x *CellHoldings) GetPools() []*PoolHoldings {
 	return nil
 }
 
+func (x *CellHoldings) GetUnstoppable() []*UnstoppableHolding {
+	if x != nil {
+		return x.Unstoppable
+	}
+	return nil
+}
+
+type UnstoppableHolding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Platform      []byte                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	Image         []byte                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	User          []byte                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Admitted      int64                  `protobuf:"varint,4,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Waiting       int64                  `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnstoppableHolding) Reset() {
+	*x = UnstoppableHolding{}
+	mi := &file_hosting_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnstoppableHolding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnstoppableHolding) ProtoMessage() {}
+
+func (x *UnstoppableHolding) ProtoReflect() protoreflect.Message {
+	mi := &file_hosting_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnstoppableHolding.ProtoReflect.Descriptor instead.
+func (*UnstoppableHolding) Descriptor() ([]byte, []int) {
+	return file_hosting_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnstoppableHolding) GetPlatform() []byte {
+	if x != nil {
+		return x.Platform
+	}
+	return nil
+}
+
+func (x *UnstoppableHolding) GetImage() []byte {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *UnstoppableHolding) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *UnstoppableHolding) GetAdmitted() int64 {
+	if x != nil {
+		return x.Admitted
+	}
+	return 0
+}
+
+func (x *UnstoppableHolding) GetWaiting() int64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 type PoolHoldings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
@@ -1207,7 +1291,7 @@ type PoolHoldings struct {
 
 func (x *PoolHoldings) Reset() {
 	*x = PoolHoldings{}
-	mi := &file_hosting_proto_msgTypes[15]
+	mi := &file_hosting_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1303,7 @@ func (x *PoolHoldings) String() string {
 func (*PoolHoldings) ProtoMessage() {}
 
 func (x *PoolHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[15]
+	mi := &file_hosting_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1316,7 @@ func (x *PoolHoldings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHoldings.ProtoReflect.Descriptor instead.
 func (*PoolHoldings) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{15}
+	return file_hosting_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PoolHoldings) GetPlatform() string {
@@ -1280,7 +1364,7 @@ type UserHolding struct {
 
 func (x *UserHolding) Reset() {
 	*x = UserHolding{}
-	mi := &file_hosting_proto_msgTypes[16]
+	mi := &file_hosting_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1376,7 @@ func (x *UserHolding) String() string {
 func (*UserHolding) ProtoMessage() {}
 
 func (x *UserHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[16]
+	mi := &file_hosting_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1389,7 @@ func (x *UserHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserHolding.ProtoReflect.Descriptor instead.
 func (*UserHolding) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{16}
+	return file_hosting_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UserHolding) GetUser() []byte {
@@ -1332,7 +1416,7 @@ type CellCensus struct {
 
 func (x *CellCensus) Reset() {
 	*x = CellCensus{}
-	mi := &file_hosting_proto_msgTypes[17]
+	mi := &file_hosting_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1428,7 @@ func (x *CellCensus) String() string {
 func (*CellCensus) ProtoMessage() {}
 
 func (x *CellCensus) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[17]
+	mi := &file_hosting_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1441,7 @@ func (x *CellCensus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCensus.ProtoReflect.Descriptor instead.
 func (*CellCensus) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{17}
+	return file_hosting_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellCensus) GetGroups() []*BuilderGroup {
@@ -1396,7 +1480,7 @@ type BuilderGroup struct {
 
 func (x *BuilderGroup) Reset() {
 	*x = BuilderGroup{}
-	mi := &file_hosting_proto_msgTypes[18]
+	mi := &file_hosting_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1492,7 @@ func (x *BuilderGroup) String() string {
 func (*BuilderGroup) ProtoMessage() {}
 
 func (x *BuilderGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[18]
+	mi := &file_hosting_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1505,7 @@ func (x *BuilderGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderGroup.ProtoReflect.Descriptor instead.
 func (*BuilderGroup) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{18}
+	return file_hosting_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BuilderGroup) GetPlatform() string {
@@ -1533,7 +1617,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_hosting_proto_msgTypes[19]
+	mi := &file_hosting_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1629,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[19]
+	mi := &file_hosting_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1642,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{19}
+	return file_hosting_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SystemChange) GetPlatform() string {
@@ -1591,7 +1675,7 @@ type CellOffers struct {
 
 func (x *CellOffers) Reset() {
 	*x = CellOffers{}
-	mi := &file_hosting_proto_msgTypes[20]
+	mi := &file_hosting_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1687,7 @@ func (x *CellOffers) String() string {
 func (*CellOffers) ProtoMessage() {}
 
 func (x *CellOffers) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[20]
+	mi := &file_hosting_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1700,7 @@ func (x *CellOffers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellOffers.ProtoReflect.Descriptor instead.
 func (*CellOffers) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{20}
+	return file_hosting_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellOffers) GetPools() []*PoolOffer {
@@ -1641,7 +1725,7 @@ type PoolOffer struct {
 
 func (x *PoolOffer) Reset() {
 	*x = PoolOffer{}
-	mi := &file_hosting_proto_msgTypes[21]
+	mi := &file_hosting_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1737,7 @@ func (x *PoolOffer) String() string {
 func (*PoolOffer) ProtoMessage() {}
 
 func (x *PoolOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[21]
+	mi := &file_hosting_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1750,7 @@ func (x *PoolOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolOffer.ProtoReflect.Descriptor instead.
 func (*PoolOffer) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{21}
+	return file_hosting_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PoolOffer) GetPlatform() string {
@@ -1741,7 +1825,7 @@ type LoanRequest struct {
 
 func (x *LoanRequest) Reset() {
 	*x = LoanRequest{}
-	mi := &file_hosting_proto_msgTypes[22]
+	mi := &file_hosting_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1837,7 @@ func (x *LoanRequest) String() string {
 func (*LoanRequest) ProtoMessage() {}
 
 func (x *LoanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[22]
+	mi := &file_hosting_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1850,7 @@ func (x *LoanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
 func (*LoanRequest) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{22}
+	return file_hosting_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoanRequest) GetName() *LeaseName {
@@ -1887,7 +1971,7 @@ type LoanGrant struct {
 
 func (x *LoanGrant) Reset() {
 	*x = LoanGrant{}
-	mi := &file_hosting_proto_msgTypes[23]
+	mi := &file_hosting_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1983,7 @@ func (x *LoanGrant) String() string {
 func (*LoanGrant) ProtoMessage() {}
 
 func (x *LoanGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[23]
+	mi := &file_hosting_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1996,7 @@ func (x *LoanGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanGrant.ProtoReflect.Descriptor instead.
 func (*LoanGrant) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{23}
+	return file_hosting_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoanGrant) GetName() *LeaseName {
@@ -1963,7 +2047,7 @@ type PassedMessage struct {
 
 func (x *PassedMessage) Reset() {
 	*x = PassedMessage{}
-	mi := &file_hosting_proto_msgTypes[24]
+	mi := &file_hosting_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2059,7 @@ func (x *PassedMessage) String() string {
 func (*PassedMessage) ProtoMessage() {}
 
 func (x *PassedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[24]
+	mi := &file_hosting_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2072,7 @@ func (x *PassedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedMessage.ProtoReflect.Descriptor instead.
 func (*PassedMessage) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{24}
+	return file_hosting_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PassedMessage) GetBuilder() string {
@@ -2037,7 +2121,7 @@ type LoanOnBuilder struct {
 
 func (x *LoanOnBuilder) Reset() {
 	*x = LoanOnBuilder{}
-	mi := &file_hosting_proto_msgTypes[25]
+	mi := &file_hosting_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2133,7 @@ func (x *LoanOnBuilder) String() string {
 func (*LoanOnBuilder) ProtoMessage() {}
 
 func (x *LoanOnBuilder) ProtoReflect() protoreflect.Message {
-	mi := &file_hosting_proto_msgTypes[25]
+	mi := &file_hosting_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2146,7 @@ func (x *LoanOnBuilder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanOnBuilder.ProtoReflect.Descriptor instead.
 func (*LoanOnBuilder) Descriptor() ([]byte, []int) {
-	return file_hosting_proto_rawDescGZIP(), []int{25}
+	return file_hosting_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoanOnBuilder) GetName() *LeaseName {
@@ -2193,9 +2277,16 @@ const file_hosting_proto_rawDesc = "" +
 	"\aoverrun\x18\x02 \x01(\x03R\aoverrun\"/\n" +
 	"\aLateRun\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
-	"\x04took\x18\x02 \x01(\x03R\x04took\"=\n" +
+	"\x04took\x18\x02 \x01(\x03R\x04took\"~\n" +
 	"\fCellHoldings\x12-\n" +
-	"\x05pools\x18\x01 \x03(\v2\x17.quarry.v1.PoolHoldingsR\x05pools\"\xa0\x01\n" +
+	"\x05pools\x18\x01 \x03(\v2\x17.quarry.v1.PoolHoldingsR\x05pools\x12?\n" +
+	"\vunstoppable\x18\x02 \x03(\v2\x1d.quarry.v1.UnstoppableHoldingR\vunstoppable\"\x90\x01\n" +
+	"\x12UnstoppableHolding\x12\x1a\n" +
+	"\bplatform\x18\x01 \x01(\fR\bplatform\x12\x14\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\fR\x04user\x12\x1a\n" +
+	"\badmitted\x18\x04 \x01(\x03R\badmitted\x12\x18\n" +
+	"\awaiting\x18\x05 \x01(\x03R\awaiting\"\xa0\x01\n" +
 	"\fPoolHoldings\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12,\n" +
@@ -2290,110 +2381,112 @@ func file_hosting_proto_rawDescGZIP() []byte {
 	return file_hosting_proto_rawDescData
 }
 
-var file_hosting_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_hosting_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_hosting_proto_goTypes = []any{
-	(*CellAppointment)(nil), // 0: quarry.v1.CellAppointment
-	(*CellMeeting)(nil),     // 1: quarry.v1.CellMeeting
-	(*CellOrders)(nil),      // 2: quarry.v1.CellOrders
-	(*FarmQuestion)(nil),    // 3: quarry.v1.FarmQuestion
-	(*CellReport)(nil),      // 4: quarry.v1.CellReport
-	(*CellSummary)(nil),     // 5: quarry.v1.CellSummary
-	(*PoolLine)(nil),        // 6: quarry.v1.PoolLine
-	(*WaitingUser)(nil),     // 7: quarry.v1.WaitingUser
-	(*FarmReply)(nil),       // 8: quarry.v1.FarmReply
-	(*LoadPart)(nil),        // 9: quarry.v1.LoadPart
-	(*Demand)(nil),          // 10: quarry.v1.Demand
-	(*CellLoans)(nil),       // 11: quarry.v1.CellLoans
-	(*CellLateness)(nil),    // 12: quarry.v1.CellLateness
-	(*LateRun)(nil),         // 13: quarry.v1.LateRun
-	(*CellHoldings)(nil),    // 14: quarry.v1.CellHoldings
-	(*PoolHoldings)(nil),    // 15: quarry.v1.PoolHoldings
-	(*UserHolding)(nil),     // 16: quarry.v1.UserHolding
-	(*CellCensus)(nil),      // 17: quarry.v1.CellCensus
-	(*BuilderGroup)(nil),    // 18: quarry.v1.BuilderGroup
-	(*SystemChange)(nil),    // 19: quarry.v1.SystemChange
-	(*CellOffers)(nil),      // 20: quarry.v1.CellOffers
-	(*PoolOffer)(nil),       // 21: quarry.v1.PoolOffer
-	(*LoanRequest)(nil),     // 22: quarry.v1.LoanRequest
-	(*LoanGrant)(nil),       // 23: quarry.v1.LoanGrant
-	(*PassedMessage)(nil),   // 24: quarry.v1.PassedMessage
-	(*LoanOnBuilder)(nil),   // 25: quarry.v1.LoanOnBuilder
-	(*CellPost)(nil),        // 26: quarry.v1.CellPost
-	(*CellTable)(nil),       // 27: quarry.v1.CellTable
-	(*BuilderMove)(nil),     // 28: quarry.v1.BuilderMove
-	(*ChangeRequest)(nil),   // 29: quarry.v1.ChangeRequest
-	(*Fact)(nil),            // 30: quarry.v1.Fact
-	(*PlatformImage)(nil),   // 31: quarry.v1.PlatformImage
-	(*NodeStatus)(nil),      // 32: quarry.v1.NodeStatus
-	(*ClusterSnapshot)(nil), // 33: quarry.v1.ClusterSnapshot
-	(*LeaseName)(nil),       // 34: quarry.v1.LeaseName
-	(*OfferedAudits)(nil),   // 35: quarry.v1.OfferedAudits
-	(*Task)(nil),            // 36: quarry.v1.Task
-	(*BuilderState)(nil),    // 37: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 38: quarry.v1.LeaderMessage
-	(*BuilderMessage)(nil),  // 39: quarry.v1.BuilderMessage
-	(*Piece)(nil),           // 40: quarry.v1.Piece
+	(*CellAppointment)(nil),    // 0: quarry.v1.CellAppointment
+	(*CellMeeting)(nil),        // 1: quarry.v1.CellMeeting
+	(*CellOrders)(nil),         // 2: quarry.v1.CellOrders
+	(*FarmQuestion)(nil),       // 3: quarry.v1.FarmQuestion
+	(*CellReport)(nil),         // 4: quarry.v1.CellReport
+	(*CellSummary)(nil),        // 5: quarry.v1.CellSummary
+	(*PoolLine)(nil),           // 6: quarry.v1.PoolLine
+	(*WaitingUser)(nil),        // 7: quarry.v1.WaitingUser
+	(*FarmReply)(nil),          // 8: quarry.v1.FarmReply
+	(*LoadPart)(nil),           // 9: quarry.v1.LoadPart
+	(*Demand)(nil),             // 10: quarry.v1.Demand
+	(*CellLoans)(nil),          // 11: quarry.v1.CellLoans
+	(*CellLateness)(nil),       // 12: quarry.v1.CellLateness
+	(*LateRun)(nil),            // 13: quarry.v1.LateRun
+	(*CellHoldings)(nil),       // 14: quarry.v1.CellHoldings
+	(*UnstoppableHolding)(nil), // 15: quarry.v1.UnstoppableHolding
+	(*PoolHoldings)(nil),       // 16: quarry.v1.PoolHoldings
+	(*UserHolding)(nil),        // 17: quarry.v1.UserHolding
+	(*CellCensus)(nil),         // 18: quarry.v1.CellCensus
+	(*BuilderGroup)(nil),       // 19: quarry.v1.BuilderGroup
+	(*SystemChange)(nil),       // 20: quarry.v1.SystemChange
+	(*CellOffers)(nil),         // 21: quarry.v1.CellOffers
+	(*PoolOffer)(nil),          // 22: quarry.v1.PoolOffer
+	(*LoanRequest)(nil),        // 23: quarry.v1.LoanRequest
+	(*LoanGrant)(nil),          // 24: quarry.v1.LoanGrant
+	(*PassedMessage)(nil),      // 25: quarry.v1.PassedMessage
+	(*LoanOnBuilder)(nil),      // 26: quarry.v1.LoanOnBuilder
+	(*CellPost)(nil),           // 27: quarry.v1.CellPost
+	(*CellTable)(nil),          // 28: quarry.v1.CellTable
+	(*BuilderMove)(nil),        // 29: quarry.v1.BuilderMove
+	(*ChangeRequest)(nil),      // 30: quarry.v1.ChangeRequest
+	(*Fact)(nil),               // 31: quarry.v1.Fact
+	(*PlatformImage)(nil),      // 32: quarry.v1.PlatformImage
+	(*NodeStatus)(nil),         // 33: quarry.v1.NodeStatus
+	(*ClusterSnapshot)(nil),    // 34: quarry.v1.ClusterSnapshot
+	(*LeaseName)(nil),          // 35: quarry.v1.LeaseName
+	(*OfferedAudits)(nil),      // 36: quarry.v1.OfferedAudits
+	(*Task)(nil),               // 37: quarry.v1.Task
+	(*BuilderState)(nil),       // 38: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),      // 39: quarry.v1.LeaderMessage
+	(*BuilderMessage)(nil),     // 40: quarry.v1.BuilderMessage
+	(*Piece)(nil),              // 41: quarry.v1.Piece
 }
 var file_hosting_proto_depIdxs = []int32{
-	26, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
-	27, // 1: quarry.v1.CellAppointment.table:type_name -> quarry.v1.CellTable
-	26, // 2: quarry.v1.CellMeeting.caller:type_name -> quarry.v1.CellPost
-	26, // 3: quarry.v1.CellMeeting.callee:type_name -> quarry.v1.CellPost
-	26, // 4: quarry.v1.CellOrders.posts:type_name -> quarry.v1.CellPost
+	27, // 0: quarry.v1.CellAppointment.post:type_name -> quarry.v1.CellPost
+	28, // 1: quarry.v1.CellAppointment.table:type_name -> quarry.v1.CellTable
+	27, // 2: quarry.v1.CellMeeting.caller:type_name -> quarry.v1.CellPost
+	27, // 3: quarry.v1.CellMeeting.callee:type_name -> quarry.v1.CellPost
+	27, // 4: quarry.v1.CellOrders.posts:type_name -> quarry.v1.CellPost
 	3,  // 5: quarry.v1.CellOrders.questions:type_name -> quarry.v1.FarmQuestion
-	28, // 6: quarry.v1.CellOrders.moves:type_name -> quarry.v1.BuilderMove
-	29, // 7: quarry.v1.FarmQuestion.change:type_name -> quarry.v1.ChangeRequest
-	30, // 8: quarry.v1.CellReport.facts:type_name -> quarry.v1.Fact
+	29, // 6: quarry.v1.CellOrders.moves:type_name -> quarry.v1.BuilderMove
+	30, // 7: quarry.v1.FarmQuestion.change:type_name -> quarry.v1.ChangeRequest
+	31, // 8: quarry.v1.CellReport.facts:type_name -> quarry.v1.Fact
 	5,  // 9: quarry.v1.CellReport.summary:type_name -> quarry.v1.CellSummary
 	8,  // 10: quarry.v1.CellReport.replies:type_name -> quarry.v1.FarmReply
 	6,  // 11: quarry.v1.CellSummary.lines:type_name -> quarry.v1.PoolLine
-	31, // 12: quarry.v1.CellSummary.canary_images:type_name -> quarry.v1.PlatformImage
+	32, // 12: quarry.v1.CellSummary.canary_images:type_name -> quarry.v1.PlatformImage
 	7,  // 13: quarry.v1.PoolLine.waiting:type_name -> quarry.v1.WaitingUser
-	32, // 14: quarry.v1.FarmReply.builders:type_name -> quarry.v1.NodeStatus
-	33, // 15: quarry.v1.FarmReply.snapshot:type_name -> quarry.v1.ClusterSnapshot
+	33, // 14: quarry.v1.FarmReply.builders:type_name -> quarry.v1.NodeStatus
+	34, // 15: quarry.v1.FarmReply.snapshot:type_name -> quarry.v1.ClusterSnapshot
 	9,  // 16: quarry.v1.FarmReply.loads:type_name -> quarry.v1.LoadPart
 	10, // 17: quarry.v1.LoadPart.builders:type_name -> quarry.v1.Demand
 	10, // 18: quarry.v1.LoadPart.busy:type_name -> quarry.v1.Demand
 	10, // 19: quarry.v1.LoadPart.waiting:type_name -> quarry.v1.Demand
 	10, // 20: quarry.v1.LoadPart.stranded:type_name -> quarry.v1.Demand
-	17, // 21: quarry.v1.CellLoans.census:type_name -> quarry.v1.CellCensus
-	22, // 22: quarry.v1.CellLoans.requests:type_name -> quarry.v1.LoanRequest
-	34, // 23: quarry.v1.CellLoans.returned:type_name -> quarry.v1.LeaseName
-	24, // 24: quarry.v1.CellLoans.to_builders:type_name -> quarry.v1.PassedMessage
-	22, // 25: quarry.v1.CellLoans.claims:type_name -> quarry.v1.LoanRequest
-	20, // 26: quarry.v1.CellLoans.offers:type_name -> quarry.v1.CellOffers
-	34, // 27: quarry.v1.CellLoans.queued:type_name -> quarry.v1.LeaseName
-	34, // 28: quarry.v1.CellLoans.declined:type_name -> quarry.v1.LeaseName
-	23, // 29: quarry.v1.CellLoans.grants:type_name -> quarry.v1.LoanGrant
-	24, // 30: quarry.v1.CellLoans.from_builders:type_name -> quarry.v1.PassedMessage
-	25, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
-	25, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
-	25, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
-	35, // 34: quarry.v1.CellLoans.audits:type_name -> quarry.v1.OfferedAudits
+	18, // 21: quarry.v1.CellLoans.census:type_name -> quarry.v1.CellCensus
+	23, // 22: quarry.v1.CellLoans.requests:type_name -> quarry.v1.LoanRequest
+	35, // 23: quarry.v1.CellLoans.returned:type_name -> quarry.v1.LeaseName
+	25, // 24: quarry.v1.CellLoans.to_builders:type_name -> quarry.v1.PassedMessage
+	23, // 25: quarry.v1.CellLoans.claims:type_name -> quarry.v1.LoanRequest
+	21, // 26: quarry.v1.CellLoans.offers:type_name -> quarry.v1.CellOffers
+	35, // 27: quarry.v1.CellLoans.queued:type_name -> quarry.v1.LeaseName
+	35, // 28: quarry.v1.CellLoans.declined:type_name -> quarry.v1.LeaseName
+	24, // 29: quarry.v1.CellLoans.grants:type_name -> quarry.v1.LoanGrant
+	25, // 30: quarry.v1.CellLoans.from_builders:type_name -> quarry.v1.PassedMessage
+	26, // 31: quarry.v1.CellLoans.overdue:type_name -> quarry.v1.LoanOnBuilder
+	26, // 32: quarry.v1.CellLoans.stopped:type_name -> quarry.v1.LoanOnBuilder
+	26, // 33: quarry.v1.CellLoans.lost:type_name -> quarry.v1.LoanOnBuilder
+	36, // 34: quarry.v1.CellLoans.audits:type_name -> quarry.v1.OfferedAudits
 	12, // 35: quarry.v1.CellLoans.lateness:type_name -> quarry.v1.CellLateness
 	14, // 36: quarry.v1.CellLoans.holdings:type_name -> quarry.v1.CellHoldings
 	13, // 37: quarry.v1.CellLateness.runs:type_name -> quarry.v1.LateRun
-	15, // 38: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
-	16, // 39: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
-	18, // 40: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
-	19, // 41: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
-	21, // 42: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
-	34, // 43: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
-	36, // 44: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
-	34, // 45: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
-	37, // 46: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
-	38, // 47: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
-	39, // 48: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
-	34, // 49: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
-	40, // 50: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
-	40, // 51: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
-	40, // 52: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
-	40, // 53: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
-	52, // [52:54] is the sub-list for method output_type
-	50, // [50:52] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	16, // 38: quarry.v1.CellHoldings.pools:type_name -> quarry.v1.PoolHoldings
+	15, // 39: quarry.v1.CellHoldings.unstoppable:type_name -> quarry.v1.UnstoppableHolding
+	17, // 40: quarry.v1.PoolHoldings.users:type_name -> quarry.v1.UserHolding
+	19, // 41: quarry.v1.CellCensus.groups:type_name -> quarry.v1.BuilderGroup
+	20, // 42: quarry.v1.CellCensus.changes:type_name -> quarry.v1.SystemChange
+	22, // 43: quarry.v1.CellOffers.pools:type_name -> quarry.v1.PoolOffer
+	35, // 44: quarry.v1.LoanRequest.name:type_name -> quarry.v1.LeaseName
+	37, // 45: quarry.v1.LoanRequest.task:type_name -> quarry.v1.Task
+	35, // 46: quarry.v1.LoanGrant.name:type_name -> quarry.v1.LeaseName
+	38, // 47: quarry.v1.LoanGrant.state:type_name -> quarry.v1.BuilderState
+	39, // 48: quarry.v1.PassedMessage.to:type_name -> quarry.v1.LeaderMessage
+	40, // 49: quarry.v1.PassedMessage.from:type_name -> quarry.v1.BuilderMessage
+	35, // 50: quarry.v1.LoanOnBuilder.name:type_name -> quarry.v1.LeaseName
+	41, // 51: quarry.v1.Hosting.Host:input_type -> quarry.v1.Piece
+	41, // 52: quarry.v1.Hosting.Meet:input_type -> quarry.v1.Piece
+	41, // 53: quarry.v1.Hosting.Host:output_type -> quarry.v1.Piece
+	41, // 54: quarry.v1.Hosting.Meet:output_type -> quarry.v1.Piece
+	53, // [53:55] is the sub-list for method output_type
+	51, // [51:53] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_hosting_proto_init() }
@@ -2416,7 +2509,7 @@ func file_hosting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hosting_proto_rawDesc), len(file_hosting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
