@@ -141,11 +141,14 @@ type ChangeRequest struct {
 	// Go on though builds may fail: see `quarry cluster drain --help`.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// The new scheduler is only to evaluate builds.
-	NoVote        bool              `protobuf:"varint,5,opt,name=no_vote,json=noVote,proto3" json:"no_vote,omitempty"`
-	Zone          string            `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`                                                                             // of a new cache node or scheduler
-	Zones         map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // to be set, by member
-	Cells         uint32            `protobuf:"varint,230,opt,name=cells,proto3" json:"cells,omitempty"`                                                                          // how many there are to be, or 0 for as many as suit the farm
-	Prefixes      []string          `protobuf:"bytes,260,rep,name=prefixes,proto3" json:"prefixes,omitempty"`                                                                     // below which fetches are to be allowed
+	NoVote   bool              `protobuf:"varint,5,opt,name=no_vote,json=noVote,proto3" json:"no_vote,omitempty"`
+	Zone     string            `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`                                                                             // of a new cache node or scheduler
+	Zones    map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // to be set, by member
+	Cells    uint32            `protobuf:"varint,230,opt,name=cells,proto3" json:"cells,omitempty"`                                                                          // how many there are to be, or 0 for as many as suit the farm
+	Prefixes []string          `protobuf:"bytes,260,rep,name=prefixes,proto3" json:"prefixes,omitempty"`                                                                     // below which fetches are to be allowed
+	// From an earlier response. The leader of that term then only says how the change stands, and refuses if a later
+	// command has replaced it. Two commands that each gave their order again would undo each other for ever.
+	TakenIn       uint64 `protobuf:"varint,6,opt,name=taken_in,json=takenIn,proto3" json:"taken_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,10 +246,18 @@ func (x *ChangeRequest) GetPrefixes() []string {
 	return nil
 }
 
+func (x *ChangeRequest) GetTakenIn() uint64 {
+	if x != nil {
+		return x.TakenIn
+	}
+	return 0
+}
+
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WaitingFor    string                 `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty: the change is complete and durable
 	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`                               // empty: the cluster has no such node
+	TakenIn       uint64                 `protobuf:"varint,3,opt,name=taken_in,json=takenIn,proto3" json:"taken_in,omitempty"`         // the leader's term, if it has taken an order that sets something
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,12 +306,19 @@ func (x *ChangeResponse) GetRole() string {
 	return ""
 }
 
+func (x *ChangeResponse) GetTakenIn() uint64 {
+	if x != nil {
+		return x.TakenIn
+	}
+	return 0
+}
+
 var File_change_proto protoreflect.FileDescriptor
 
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\tquarry.v1\x1a\rmembers.proto\"\x10\n" +
-	"\x0eMembersRequest\"\x86\x05\n" +
+	"\x0eMembersRequest\"\xa1\x05\n" +
 	"\rChangeRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.quarry.v1.ChangeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -310,7 +328,8 @@ const file_change_proto_rawDesc = "" +
 	"\x04zone\x18x \x01(\tR\x04zone\x129\n" +
 	"\x05zones\x18y \x03(\v2#.quarry.v1.ChangeRequest.ZonesEntryR\x05zones\x12\x15\n" +
 	"\x05cells\x18\xe6\x01 \x01(\rR\x05cells\x12\x1b\n" +
-	"\bprefixes\x18\x84\x02 \x03(\tR\bprefixes\x1a8\n" +
+	"\bprefixes\x18\x84\x02 \x03(\tR\bprefixes\x12\x19\n" +
+	"\btaken_in\x18\x06 \x01(\x04R\atakenIn\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -327,11 +346,12 @@ const file_change_proto_rawDesc = "" +
 	"\x10ACTION_SET_ZONES\x10x\x12\x15\n" +
 	"\x10ACTION_SET_CELLS\x10\xe6\x01\x12\x1a\n" +
 	"\x15ACTION_SET_FETCH_FROM\x10\x84\x02\x12\x19\n" +
-	"\x14ACTION_SET_DASHBOARD\x10\x8e\x02\"E\n" +
+	"\x14ACTION_SET_DASHBOARD\x10\x8e\x02\"`\n" +
 	"\x0eChangeResponse\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role2\x85\x01\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x19\n" +
+	"\btaken_in\x18\x03 \x01(\x04R\atakenIn2\x85\x01\n" +
 	"\aChanges\x12=\n" +
 	"\x06Change\x12\x18.quarry.v1.ChangeRequest\x1a\x19.quarry.v1.ChangeResponse\x12;\n" +
 	"\aMembers\x12\x19.quarry.v1.MembersRequest\x1a\x15.quarry.v1.MemberListB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
