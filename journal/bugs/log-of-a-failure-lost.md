@@ -22,3 +22,5 @@ Silence alone did not do: duplicate acknowledgements look like life on a link th
 | 1 Mbit/s | 12.9 s, no log | 49 s, whole log |
 
 **Cost.** On a slow link a failure waits for its log, as a success does for its outputs. If the cache's disks hang, it waits 30 s.
+
+**Later.** The 3.5 s were [a bug of their own](failed-runs-stored-with-less-care.md), and are gone.

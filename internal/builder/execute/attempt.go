@@ -183,8 +183,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else if a.failedTracedRerun(err) {
 		return errSuspect
 	} else if err != nil {
-		a.attachLog(ctx, err, output)
-		return a.storeReports(ctx, err)
+		return a.storeFailure(ctx, err, output)
 	} else if err := a.clear(); err != nil || a.way.elsewhere {
 		return err
 	}

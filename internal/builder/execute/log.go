@@ -2,14 +2,11 @@ package execute
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"regexp"
 	"slices"
 	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/steplog"
 )
 
@@ -55,19 +52,4 @@ func (a *Attempt) addLog(output *log) {
 	blob := content.BytesBlob(text)
 	a.result.Bundle.Add(blob)
 	a.Log = blob.Ref
-}
-
-// attachLog stores the log of a step that failed, if it can. The news of the failure waits for that.
-func (a *Attempt) attachLog(ctx context.Context, err error, output *log) {
-	failure, failed := errors.AsType[*step.Failure](err)
-	text := output.Bytes()
-	if !failed || len(text) == 0 {
-		return
-	}
-	blob, bundle := content.BytesBlob(text), new(content.Bundle)
-	bundle.Add(blob)
-	ctx = content.Backdated(ctx, 0) // no build retains it, and one that is kept for longer may share the failure
-	if _, err := a.executor.config.Store.Upload(content.InHaste(ctx), bundle, []content.Ref{blob.Ref}); err == nil {
-		failure.Log = blob.Ref
-	}
 }

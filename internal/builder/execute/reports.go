@@ -1,14 +1,12 @@
 package execute
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -53,22 +51,4 @@ func (a *Attempt) collectReports(
 func remark(failure *step.Failure, text string) {
 	reason, _, _ := strings.Cut(failure.Message, "\n") // the rest is the step's last output
 	failure.Message = reason + " (" + text + ")" + failure.Message[len(reason):]
-}
-
-// storeReports makes those of a failed run durable, or drops them if the cache has no room. If it cannot for another
-// reason, the run is the cluster's fault, and is made again.
-func (a *Attempt) storeReports(ctx context.Context, outcome error) error {
-	failure, failed := errors.AsType[*step.Failure](outcome)
-	if !failed || failure.Reports.Size == 0 {
-		return outcome
-	}
-	err := untilFull(func() error {
-		_, err := a.executor.config.Store.Upload(ctx, &a.result.Bundle, []content.Ref{failure.Reports})
-		return err
-	})
-	if _, full := errors.AsType[*step.Failure](err); full {
-		remark(failure, "its reports were not kept: the cache has no room for them")
-		failure.Reports, err = content.Ref{}, nil
-	}
-	return cmp.Or(err, outcome)
 }

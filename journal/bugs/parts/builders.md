@@ -100,3 +100,4 @@
 | [Partly open: memory that no process maps escaped the limit](../unmapped-memory.md) | Open memfd files and System V segments count. |
 | [A signal for another process made a step run twice](../signal-after-the-end.md) | A signal after the step's end does not count. |
 | [Open: an unguarded builder can miss a wait that a step gave up quickly](../brief-time-limits.md) | |
+| [A failed step lost its log to a brief cut, and its reports to another user's flood](../failed-runs-stored-with-less-care.md) | Both are stored as outputs are. |
