@@ -1226,6 +1226,8 @@ type CellReply struct {
 	Builder       string                 `protobuf:"bytes,8,opt,name=builder,proto3" json:"builder,omitempty"`
 	Lease         *LeaseName             `protobuf:"bytes,9,opt,name=lease,proto3" json:"lease,omitempty"`
 	Excerpt       *LogExcerpt            `protobuf:"bytes,10,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
+	Retrying      [][]byte               `protobuf:"bytes,11,rep,name=retrying,proto3" json:"retrying,omitempty"`
+	Unsure        bool                   `protobuf:"varint,12,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,20 @@ func (x *CellReply) GetExcerpt() *LogExcerpt {
 		return x.Excerpt
 	}
 	return nil
+}
+
+func (x *CellReply) GetRetrying() [][]byte {
+	if x != nil {
+		return x.Retrying
+	}
+	return nil
+}
+
+func (x *CellReply) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type RunningStep struct {
@@ -1509,7 +1525,7 @@ const file_cell_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\x03R\arunning\x12\x18\n" +
 	"\astoring\x18\x03 \x01(\x03R\astoring\x12\x16\n" +
-	"\x06starts\x18\x04 \x03(\rR\x06starts\"\xd6\x02\n" +
+	"\x06starts\x18\x04 \x03(\rR\x06starts\"\x8a\x03\n" +
 	"\tCellReply\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\x03R\arunning\x12\x18\n" +
@@ -1520,7 +1536,9 @@ const file_cell_proto_rawDesc = "" +
 	"\abuilder\x18\b \x01(\tR\abuilder\x12*\n" +
 	"\x05lease\x18\t \x01(\v2\x14.quarry.v1.LeaseNameR\x05lease\x12/\n" +
 	"\aexcerpt\x18\n" +
-	" \x01(\v2\x15.quarry.v1.LogExcerptR\aexcerpt\"\x8b\x01\n" +
+	" \x01(\v2\x15.quarry.v1.LogExcerptR\aexcerpt\x12\x1a\n" +
+	"\bretrying\x18\v \x03(\fR\bretrying\x12\x16\n" +
+	"\x06unsure\x18\f \x01(\bR\x06unsure\"\x8b\x01\n" +
 	"\vRunningStep\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12$\n" +

@@ -317,20 +317,21 @@ func (x *Receipt) GetBackdate() uint32 {
 }
 
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Step          []byte                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
-	Id            []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	Chain         [][]byte               `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
-	Observed      []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"`                         // what a workspace step looked at
-	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`                                  // what the step printed
-	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`                          // of its last attempt, if it had one
-	FailedRuns    uint32                 `protobuf:"varint,72,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
-	Reports       *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                         // as in TraceEntry, of its last attempt
-	Fetch         []byte                 `protobuf:"bytes,153,opt,name=fetch,proto3" json:"fetch,omitempty"`                             // of a fetch: the digest of the command whose URLs were tried
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Message        []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Step           []byte                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	Id             []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Chain          [][]byte               `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
+	Observed       []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"`                                    // what a workspace step looked at
+	Log            *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`                                             // what the step printed
+	Builder        string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`                                     // of its last attempt, if it had one
+	FailedRuns     uint32                 `protobuf:"varint,72,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`            // how many earlier runs of the step had failed
+	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                                    // as in TraceEntry, of its last attempt
+	Fetch          []byte                 `protobuf:"bytes,153,opt,name=fetch,proto3" json:"fetch,omitempty"`                                        // of a fetch: the digest of the command whose URLs were tried
+	FailedAttempts []*FailedAttempt       `protobuf:"bytes,73,rep,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"` // those of failed_runs
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -440,6 +441,13 @@ func (x *Failure) GetFetch() []byte {
 	return nil
 }
 
+func (x *Failure) GetFailedAttempts() []*FailedAttempt {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return nil
+}
+
 // An attempt at a step that failed by its own fault.
 type FailedAttempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -509,6 +517,67 @@ func (x *FailedAttempt) GetLog() *Ref {
 	return nil
 }
 
+// What is kept of a step that had not ended when its build did.
+type UnfinishedStep struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`   // by which the build waited for it
+	Log            *Ref                   `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"` // the end of what it had printed, if it was running
+	FailedAttempts []*FailedAttempt       `protobuf:"bytes,3,rep,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UnfinishedStep) Reset() {
+	*x = UnfinishedStep{}
+	mi := &file_common_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedStep) ProtoMessage() {}
+
+func (x *UnfinishedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedStep.ProtoReflect.Descriptor instead.
+func (*UnfinishedStep) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnfinishedStep) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *UnfinishedStep) GetLog() *Ref {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *UnfinishedStep) GetFailedAttempts() []*FailedAttempt {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return nil
+}
+
 type TraceEntry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -522,14 +591,15 @@ type TraceEntry struct {
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                        // a directory that holds them by name; absent if the step declares none
 	Unreproducible bool                   `protobuf:"varint,151,opt,name=unreproducible,proto3" json:"unreproducible,omitempty"`
-	Backdate       uint32                 `protobuf:"varint,152,opt,name=backdate,proto3" json:"backdate,omitempty"` // as in its run's receipts
+	Backdate       uint32                 `protobuf:"varint,152,opt,name=backdate,proto3" json:"backdate,omitempty"`                                 // as in its run's receipts
+	FailedAttempts []*FailedAttempt       `protobuf:"bytes,10,rep,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"` // those of failed_runs
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TraceEntry) Reset() {
 	*x = TraceEntry{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +611,7 @@ func (x *TraceEntry) String() string {
 func (*TraceEntry) ProtoMessage() {}
 
 func (x *TraceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +624,7 @@ func (x *TraceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceEntry.ProtoReflect.Descriptor instead.
 func (*TraceEntry) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TraceEntry) GetId() []byte {
@@ -641,6 +711,13 @@ func (x *TraceEntry) GetBackdate() uint32 {
 	return 0
 }
 
+func (x *TraceEntry) GetFailedAttempts() []*FailedAttempt {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return nil
+}
+
 type Conflict struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -656,7 +733,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +745,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +758,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Conflict) GetId() []byte {
@@ -748,7 +825,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +837,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +850,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Origin) GetStep() []byte {
@@ -824,7 +901,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +913,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +926,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Difference) GetId() []byte {
@@ -891,7 +968,7 @@ type BuildSource struct {
 
 func (x *BuildSource) Reset() {
 	*x = BuildSource{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +980,7 @@ func (x *BuildSource) String() string {
 func (*BuildSource) ProtoMessage() {}
 
 func (x *BuildSource) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +993,7 @@ func (x *BuildSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSource.ProtoReflect.Descriptor instead.
 func (*BuildSource) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildSource) GetFile() []byte {
@@ -950,7 +1027,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1039,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1052,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuildRequest) GetUser() []byte {
@@ -1050,7 +1127,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1139,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1152,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{11}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BuildResult) GetOutputs() []*NamedNode {
@@ -1134,7 +1211,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1223,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1236,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{12}
+	return file_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetTotal() int64 {
@@ -1207,7 +1284,7 @@ type PlatformImage struct {
 
 func (x *PlatformImage) Reset() {
 	*x = PlatformImage{}
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1296,7 @@ func (x *PlatformImage) String() string {
 func (*PlatformImage) ProtoMessage() {}
 
 func (x *PlatformImage) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1309,7 @@ func (x *PlatformImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformImage.ProtoReflect.Descriptor instead.
 func (*PlatformImage) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{13}
+	return file_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlatformImage) GetPlatform() string {
@@ -1265,27 +1342,28 @@ type Build struct {
 	Restored       bool                   `protobuf:"varint,22,opt,name=restored,proto3" json:"restored,omitempty"` // it was unfinished in a backup that this cluster began from
 	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"`  // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
 	// Its steps as they were first listed, if it did not succeed and content was gone by then: a header and a StepsBatch.
-	Listing       *Ref          `protobuf:"bytes,71,opt,name=listing,proto3" json:"listing,omitempty"`
-	Differences   []*Difference `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
-	LapsedIndex   uint64        `protobuf:"varint,150,opt,name=lapsed_index,json=lapsedIndex,proto3" json:"lapsed_index,omitempty"`   // of its last EntriesLapsed
-	Relapses      uint32        `protobuf:"varint,151,opt,name=relapses,proto3" json:"relapses,omitempty"`                            // how many of those named an entry that was recorded while it waited
-	Pins          uint32        `protobuf:"varint,152,opt,name=pins,proto3" json:"pins,omitempty"`                                    // it is not forgotten while it has any
-	Labels        []string      `protobuf:"bytes,153,rep,name=labels,proto3" json:"labels,omitempty"`                                 // KEY=VALUE, sorted
-	ToldFailures  []*Failure    `protobuf:"bytes,200,rep,name=told_failures,json=toldFailures,proto3" json:"told_failures,omitempty"` // until it ends: see FailuresTold
-	RecipeFile    uint64        `protobuf:"fixed64,201,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"`     // as in SubmitRequest
-	KeptFor       int64         `protobuf:"varint,23,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`                // as in BuildAccepted
-	KeptUntil     int64         `protobuf:"varint,24,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`          // with that, once it has ended: the ledger's age after which it is forgotten
-	AllStamped    bool          `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in the Calendar at its acceptance. It still retains the blobs of backdated entries
-	Again         uint64        `protobuf:"fixed64,26,opt,name=again,proto3" json:"again,omitempty"`                                  // as in SubmitRequest
-	Source        *BuildSource  `protobuf:"bytes,28,opt,name=source,proto3" json:"source,omitempty"`
-	Key           string        `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"` // the id of its key, if it took the place of a failed build of that key
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Listing         *Ref              `protobuf:"bytes,71,opt,name=listing,proto3" json:"listing,omitempty"`
+	UnfinishedSteps []*UnfinishedStep `protobuf:"bytes,72,rep,name=unfinished_steps,json=unfinishedSteps,proto3" json:"unfinished_steps,omitempty"` // see BuildWoundUp
+	Differences     []*Difference     `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
+	LapsedIndex     uint64            `protobuf:"varint,150,opt,name=lapsed_index,json=lapsedIndex,proto3" json:"lapsed_index,omitempty"`   // of its last EntriesLapsed
+	Relapses        uint32            `protobuf:"varint,151,opt,name=relapses,proto3" json:"relapses,omitempty"`                            // how many of those named an entry that was recorded while it waited
+	Pins            uint32            `protobuf:"varint,152,opt,name=pins,proto3" json:"pins,omitempty"`                                    // it is not forgotten while it has any
+	Labels          []string          `protobuf:"bytes,153,rep,name=labels,proto3" json:"labels,omitempty"`                                 // KEY=VALUE, sorted
+	ToldFailures    []*Failure        `protobuf:"bytes,200,rep,name=told_failures,json=toldFailures,proto3" json:"told_failures,omitempty"` // until it ends: see FailuresTold
+	RecipeFile      uint64            `protobuf:"fixed64,201,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"`     // as in SubmitRequest
+	KeptFor         int64             `protobuf:"varint,23,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`                // as in BuildAccepted
+	KeptUntil       int64             `protobuf:"varint,24,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`          // with that, once it has ended: the ledger's age after which it is forgotten
+	AllStamped      bool              `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in the Calendar at its acceptance. It still retains the blobs of backdated entries
+	Again           uint64            `protobuf:"fixed64,26,opt,name=again,proto3" json:"again,omitempty"`                                  // as in SubmitRequest
+	Source          *BuildSource      `protobuf:"bytes,28,opt,name=source,proto3" json:"source,omitempty"`
+	Key             string            `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"` // the id of its key, if it took the place of a failed build of that key
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_common_proto_msgTypes[14]
+	mi := &file_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1375,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[14]
+	mi := &file_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1388,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{14}
+	return file_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Build) GetId() string {
@@ -1400,6 +1478,13 @@ func (x *Build) GetTimeline() *Ref {
 func (x *Build) GetListing() *Ref {
 	if x != nil {
 		return x.Listing
+	}
+	return nil
+}
+
+func (x *Build) GetUnfinishedSteps() []*UnfinishedStep {
+	if x != nil {
+		return x.UnfinishedSteps
 	}
 	return nil
 }
@@ -1523,7 +1608,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05tally\x18, \x01(\x04B\x04\x80\xb5\x18\tR\x05tally\x12 \n" +
 	"\bbackdate\x18- \x01(\rB\x04\x80\xb5\x18\n" +
 	"R\bbackdateB\t\n" +
-	"\a_period\"\xb2\x02\n" +
+	"\a_period\"\xfb\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1537,12 +1622,17 @@ const file_common_proto_rawDesc = "" +
 	"failedRuns\x12)\n" +
 	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12\x1b\n" +
 	"\x05fetch\x18\x99\x01 \x01(\fB\x04\x80\xb5\x18\n" +
-	"R\x05fetch\"{\n" +
+	"R\x05fetch\x12G\n" +
+	"\x0ffailed_attempts\x18I \x03(\v2\x18.quarry.v1.FailedAttemptB\x04\x80\xb5\x18\vR\x0efailedAttempts\"{\n" +
 	"\rFailedAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\fR\x06reason\x12 \n" +
-	"\x03log\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\x03log\"\x98\x03\n" +
+	"\x03log\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\x03log\"\x85\x01\n" +
+	"\x0eUnfinishedStep\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
+	"\x03log\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x03log\x12A\n" +
+	"\x0ffailed_attempts\x18\x03 \x03(\v2\x18.quarry.v1.FailedAttemptR\x0efailedAttempts\"\xe1\x03\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1558,7 +1648,9 @@ const file_common_proto_rawDesc = "" +
 	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12'\n" +
 	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\x12!\n" +
 	"\bbackdate\x18\x98\x01 \x01(\rB\x04\x80\xb5\x18\n" +
-	"R\bbackdate\"\x99\x02\n" +
+	"R\bbackdate\x12G\n" +
+	"\x0ffailed_attempts\x18\n" +
+	" \x03(\v2\x18.quarry.v1.FailedAttemptB\x04\x80\xb5\x18\vR\x0efailedAttempts\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +
@@ -1608,7 +1700,7 @@ const file_common_proto_rawDesc = "" +
 	"\astoring\x18\xc8\x01 \x01(\x03B\x04\x80\xb5\x18\tR\astoringJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xad\a\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xf3\a\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1622,7 +1714,8 @@ const file_common_proto_rawDesc = "" +
 	"\x0ffinished_period\x18\x15 \x01(\rR\x0efinishedPeriod\x12\x1a\n" +
 	"\brestored\x18\x16 \x01(\bR\brestored\x12*\n" +
 	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x12(\n" +
-	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x127\n" +
+	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x12D\n" +
+	"\x10unfinished_steps\x18H \x03(\v2\x19.quarry.v1.UnfinishedStepR\x0funfinishedSteps\x127\n" +
 	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferences\x12\"\n" +
 	"\flapsed_index\x18\x96\x01 \x01(\x04R\vlapsedIndex\x12\x1b\n" +
 	"\brelapses\x18\x97\x01 \x01(\rR\brelapses\x12\x13\n" +
@@ -1657,57 +1750,63 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_common_proto_goTypes = []any{
-	(Priority)(0),         // 0: quarry.v1.Priority
-	(*Ref)(nil),           // 1: quarry.v1.Ref
-	(*NamedNode)(nil),     // 2: quarry.v1.NamedNode
-	(*Receipt)(nil),       // 3: quarry.v1.Receipt
-	(*Failure)(nil),       // 4: quarry.v1.Failure
-	(*FailedAttempt)(nil), // 5: quarry.v1.FailedAttempt
-	(*TraceEntry)(nil),    // 6: quarry.v1.TraceEntry
-	(*Conflict)(nil),      // 7: quarry.v1.Conflict
-	(*Origin)(nil),        // 8: quarry.v1.Origin
-	(*Difference)(nil),    // 9: quarry.v1.Difference
-	(*BuildSource)(nil),   // 10: quarry.v1.BuildSource
-	(*BuildRequest)(nil),  // 11: quarry.v1.BuildRequest
-	(*BuildResult)(nil),   // 12: quarry.v1.BuildResult
-	(*Progress)(nil),      // 13: quarry.v1.Progress
-	(*PlatformImage)(nil), // 14: quarry.v1.PlatformImage
-	(*Build)(nil),         // 15: quarry.v1.Build
+	(Priority)(0),          // 0: quarry.v1.Priority
+	(*Ref)(nil),            // 1: quarry.v1.Ref
+	(*NamedNode)(nil),      // 2: quarry.v1.NamedNode
+	(*Receipt)(nil),        // 3: quarry.v1.Receipt
+	(*Failure)(nil),        // 4: quarry.v1.Failure
+	(*FailedAttempt)(nil),  // 5: quarry.v1.FailedAttempt
+	(*UnfinishedStep)(nil), // 6: quarry.v1.UnfinishedStep
+	(*TraceEntry)(nil),     // 7: quarry.v1.TraceEntry
+	(*Conflict)(nil),       // 8: quarry.v1.Conflict
+	(*Origin)(nil),         // 9: quarry.v1.Origin
+	(*Difference)(nil),     // 10: quarry.v1.Difference
+	(*BuildSource)(nil),    // 11: quarry.v1.BuildSource
+	(*BuildRequest)(nil),   // 12: quarry.v1.BuildRequest
+	(*BuildResult)(nil),    // 13: quarry.v1.BuildResult
+	(*Progress)(nil),       // 14: quarry.v1.Progress
+	(*PlatformImage)(nil),  // 15: quarry.v1.PlatformImage
+	(*Build)(nil),          // 16: quarry.v1.Build
 }
 var file_common_proto_depIdxs = []int32{
 	1,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
 	1,  // 1: quarry.v1.Failure.reports:type_name -> quarry.v1.Ref
-	1,  // 2: quarry.v1.FailedAttempt.log:type_name -> quarry.v1.Ref
-	2,  // 3: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
-	1,  // 4: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
-	1,  // 5: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
-	1,  // 6: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
-	2,  // 7: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
-	2,  // 8: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
-	8,  // 9: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
-	1,  // 10: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
-	0,  // 11: quarry.v1.BuildRequest.priority:type_name -> quarry.v1.Priority
-	2,  // 12: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
-	4,  // 13: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	13, // 14: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
-	1,  // 15: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
-	4,  // 16: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	14, // 17: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
-	11, // 18: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	14, // 19: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	12, // 20: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	1,  // 21: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	1,  // 22: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
-	9,  // 23: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	4,  // 24: quarry.v1.Build.told_failures:type_name -> quarry.v1.Failure
-	10, // 25: quarry.v1.Build.source:type_name -> quarry.v1.BuildSource
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 2: quarry.v1.Failure.failed_attempts:type_name -> quarry.v1.FailedAttempt
+	1,  // 3: quarry.v1.FailedAttempt.log:type_name -> quarry.v1.Ref
+	1,  // 4: quarry.v1.UnfinishedStep.log:type_name -> quarry.v1.Ref
+	5,  // 5: quarry.v1.UnfinishedStep.failed_attempts:type_name -> quarry.v1.FailedAttempt
+	2,  // 6: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
+	1,  // 7: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
+	1,  // 8: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
+	1,  // 9: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
+	5,  // 10: quarry.v1.TraceEntry.failed_attempts:type_name -> quarry.v1.FailedAttempt
+	2,  // 11: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
+	2,  // 12: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
+	9,  // 13: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
+	1,  // 14: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
+	0,  // 15: quarry.v1.BuildRequest.priority:type_name -> quarry.v1.Priority
+	2,  // 16: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
+	4,  // 17: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
+	14, // 18: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	1,  // 19: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
+	4,  // 20: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
+	15, // 21: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
+	12, // 22: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	15, // 23: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	13, // 24: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	1,  // 25: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	1,  // 26: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	6,  // 27: quarry.v1.Build.unfinished_steps:type_name -> quarry.v1.UnfinishedStep
+	10, // 28: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	4,  // 29: quarry.v1.Build.told_failures:type_name -> quarry.v1.Failure
+	11, // 30: quarry.v1.Build.source:type_name -> quarry.v1.BuildSource
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1717,14 +1816,14 @@ func file_common_proto_init() {
 	}
 	file_since_proto_init()
 	file_common_proto_msgTypes[2].OneofWrappers = []any{}
-	file_common_proto_msgTypes[10].OneofWrappers = []any{}
+	file_common_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,7 @@ type Fact struct {
 	//	*Fact_TokenUsed
 	//	*Fact_BuildTimed
 	//	*Fact_BuildListed
+	//	*Fact_BuildWoundUp
 	//	*Fact_MembersChanged
 	//	*Fact_BuilderRemoved
 	//	*Fact_ProtocolRaised
@@ -229,6 +230,15 @@ func (x *Fact) GetBuildListed() *BuildListed {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_BuildListed); ok {
 			return x.BuildListed
+		}
+	}
+	return nil
+}
+
+func (x *Fact) GetBuildWoundUp() *BuildWoundUp {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_BuildWoundUp); ok {
+			return x.BuildWoundUp
 		}
 	}
 	return nil
@@ -454,6 +464,10 @@ type Fact_BuildListed struct {
 	BuildListed *BuildListed `protobuf:"bytes,71,opt,name=build_listed,json=buildListed,proto3,oneof"`
 }
 
+type Fact_BuildWoundUp struct {
+	BuildWoundUp *BuildWoundUp `protobuf:"bytes,72,opt,name=build_wound_up,json=buildWoundUp,proto3,oneof"`
+}
+
 type Fact_MembersChanged struct {
 	// The next revision of the list of members.
 	MembersChanged *MemberList `protobuf:"bytes,30,opt,name=members_changed,json=membersChanged,proto3,oneof"`
@@ -554,6 +568,8 @@ func (*Fact_TokenUsed) isFact_Kind() {}
 func (*Fact_BuildTimed) isFact_Kind() {}
 
 func (*Fact_BuildListed) isFact_Kind() {}
+
+func (*Fact_BuildWoundUp) isFact_Kind() {}
 
 func (*Fact_MembersChanged) isFact_Kind() {}
 
@@ -1227,6 +1243,67 @@ func (x *BuildListed) GetListing() *Ref {
 	return nil
 }
 
+// What the unfinished steps of a build have left. Each build that fails owes one, and the first counts.
+type BuildWoundUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AcceptedIndex uint64                 `protobuf:"varint,2,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
+	Steps         []*UnfinishedStep      `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildWoundUp) Reset() {
+	*x = BuildWoundUp{}
+	mi := &file_fact_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildWoundUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildWoundUp) ProtoMessage() {}
+
+func (x *BuildWoundUp) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildWoundUp.ProtoReflect.Descriptor instead.
+func (*BuildWoundUp) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BuildWoundUp) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BuildWoundUp) GetAcceptedIndex() uint64 {
+	if x != nil {
+		return x.AcceptedIndex
+	}
+	return 0
+}
+
+func (x *BuildWoundUp) GetSteps() []*UnfinishedStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // A result. If the step has an entry already, it is compared and never replaces it.
 type StepSucceeded struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1324,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1336,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1349,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{11}
+	return file_fact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -1341,20 +1418,24 @@ func (x *StepSucceeded) GetMebibytes() uint32 {
 // How many of a step's runs have come to nothing. A builder hears of a stop, or is acknowledged a failure, only after
 // this. All counts are 0 once no build waits for the step.
 type StepStopped struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // that it was stopped to make room
-	FailedRuns    uint32                 `protobuf:"varint,3,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
-	HandBacks     uint32                 `protobuf:"varint,4,opt,name=hand_backs,json=handBacks,proto3" json:"hand_backs,omitempty"`
-	FailedOn      []string               `protobuf:"bytes,20,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"` // the builder of each failed run
-	Route         uint64                 `protobuf:"fixed64,230,opt,name=route,proto3" json:"route,omitempty"`                    // the key of its command, which says whose row this is. 0 for the first cell
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Times          uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // that it was stopped to make room
+	FailedRuns     uint32                 `protobuf:"varint,3,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
+	HandBacks      uint32                 `protobuf:"varint,4,opt,name=hand_backs,json=handBacks,proto3" json:"hand_backs,omitempty"`
+	FailedOn       []string               `protobuf:"bytes,20,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"` // the builder of each failed run
+	FailedAttempts []*FailedAttempt       `protobuf:"bytes,21,rep,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
+	// Only in the ledger's row, which keeps those attempts for a while after its counts have gone.
+	KeptUntil     int64  `protobuf:"varint,22,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"` // the ledger's age
+	DroppedIndex  uint64 `protobuf:"varint,23,opt,name=dropped_index,json=droppedIndex,proto3" json:"dropped_index,omitempty"`
+	Route         uint64 `protobuf:"fixed64,230,opt,name=route,proto3" json:"route,omitempty"` // the key of its command, which says whose row this is. 0 for the first cell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepStopped) Reset() {
 	*x = StepStopped{}
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1447,7 @@ func (x *StepStopped) String() string {
 func (*StepStopped) ProtoMessage() {}
 
 func (x *StepStopped) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1460,7 @@ func (x *StepStopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStopped.ProtoReflect.Descriptor instead.
 func (*StepStopped) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{12}
+	return file_fact_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepStopped) GetId() []byte {
@@ -1417,6 +1498,27 @@ func (x *StepStopped) GetFailedOn() []string {
 	return nil
 }
 
+func (x *StepStopped) GetFailedAttempts() []*FailedAttempt {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return nil
+}
+
+func (x *StepStopped) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
+}
+
+func (x *StepStopped) GetDroppedIndex() uint64 {
+	if x != nil {
+		return x.DroppedIndex
+	}
+	return 0
+}
+
 func (x *StepStopped) GetRoute() uint64 {
 	if x != nil {
 		return x.Route
@@ -1448,7 +1550,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1562,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1575,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{13}
+	return file_fact_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -1564,7 +1666,7 @@ type FarmDivided struct {
 
 func (x *FarmDivided) Reset() {
 	*x = FarmDivided{}
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1678,7 @@ func (x *FarmDivided) String() string {
 func (*FarmDivided) ProtoMessage() {}
 
 func (x *FarmDivided) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1691,7 @@ func (x *FarmDivided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FarmDivided.ProtoReflect.Descriptor instead.
 func (*FarmDivided) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{14}
+	return file_fact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FarmDivided) GetTable() *CellTable {
@@ -1616,7 +1718,7 @@ type BuilderMove struct {
 
 func (x *BuilderMove) Reset() {
 	*x = BuilderMove{}
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1730,7 @@ func (x *BuilderMove) String() string {
 func (*BuilderMove) ProtoMessage() {}
 
 func (x *BuilderMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1743,7 @@ func (x *BuilderMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderMove.ProtoReflect.Descriptor instead.
 func (*BuilderMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{15}
+	return file_fact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BuilderMove) GetName() string {
@@ -1672,7 +1774,7 @@ type CellPost struct {
 
 func (x *CellPost) Reset() {
 	*x = CellPost{}
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1786,7 @@ func (x *CellPost) String() string {
 func (*CellPost) ProtoMessage() {}
 
 func (x *CellPost) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1799,7 @@ func (x *CellPost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPost.ProtoReflect.Descriptor instead.
 func (*CellPost) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{16}
+	return file_fact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellPost) GetCell() uint32 {
@@ -1741,7 +1843,7 @@ type CellTable struct {
 
 func (x *CellTable) Reset() {
 	*x = CellTable{}
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1855,7 @@ func (x *CellTable) String() string {
 func (*CellTable) ProtoMessage() {}
 
 func (x *CellTable) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1868,7 @@ func (x *CellTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellTable.ProtoReflect.Descriptor instead.
 func (*CellTable) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{17}
+	return file_fact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellTable) GetCells() uint32 {
@@ -1809,7 +1911,7 @@ type PlatformCells struct {
 
 func (x *PlatformCells) Reset() {
 	*x = PlatformCells{}
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1923,7 @@ func (x *PlatformCells) String() string {
 func (*PlatformCells) ProtoMessage() {}
 
 func (x *PlatformCells) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1936,7 @@ func (x *PlatformCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformCells.ProtoReflect.Descriptor instead.
 func (*PlatformCells) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{18}
+	return file_fact_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlatformCells) GetName() string {
@@ -1871,7 +1973,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[19]
+	mi := &file_fact_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1985,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[19]
+	mi := &file_fact_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1998,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{19}
+	return file_fact_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1930,7 +2032,7 @@ type RecordsMoved struct {
 
 func (x *RecordsMoved) Reset() {
 	*x = RecordsMoved{}
-	mi := &file_fact_proto_msgTypes[20]
+	mi := &file_fact_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2044,7 @@ func (x *RecordsMoved) String() string {
 func (*RecordsMoved) ProtoMessage() {}
 
 func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[20]
+	mi := &file_fact_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2057,7 @@ func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsMoved.ProtoReflect.Descriptor instead.
 func (*RecordsMoved) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{20}
+	return file_fact_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordsMoved) GetMoves() []*RecordMove {
@@ -1980,7 +2082,7 @@ type RecordMove struct {
 
 func (x *RecordMove) Reset() {
 	*x = RecordMove{}
-	mi := &file_fact_proto_msgTypes[21]
+	mi := &file_fact_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2094,7 @@ func (x *RecordMove) String() string {
 func (*RecordMove) ProtoMessage() {}
 
 func (x *RecordMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[21]
+	mi := &file_fact_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2107,7 @@ func (x *RecordMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
 func (*RecordMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{21}
+	return file_fact_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordMove) GetFamily() []byte {
@@ -2056,7 +2158,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\x1a\vusage.proto\"\xd6\x0f\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\x1a\vusage.proto\"\x9d\x10\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -2075,7 +2177,8 @@ const file_fact_proto_rawDesc = "" +
 	"token_used\x183 \x01(\v2\x14.quarry.v1.TokenUsedH\x00R\ttokenUsed\x128\n" +
 	"\vbuild_timed\x18F \x01(\v2\x15.quarry.v1.BuildTimedH\x00R\n" +
 	"buildTimed\x12;\n" +
-	"\fbuild_listed\x18G \x01(\v2\x16.quarry.v1.BuildListedH\x00R\vbuildListed\x12@\n" +
+	"\fbuild_listed\x18G \x01(\v2\x16.quarry.v1.BuildListedH\x00R\vbuildListed\x12E\n" +
+	"\x0ebuild_wound_up\x18H \x01(\v2\x17.quarry.v1.BuildWoundUpB\x04\x80\xb5\x18\vH\x00R\fbuildWoundUp\x12@\n" +
 	"\x0fmembers_changed\x18\x1e \x01(\v2\x15.quarry.v1.MemberListH\x00R\x0emembersChanged\x12)\n" +
 	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12*\n" +
 	"\x0fprotocol_raised\x18\xb4\x01 \x01(\rH\x00R\x0eprotocolRaised\x12)\n" +
@@ -2157,7 +2260,11 @@ const file_fact_proto_rawDesc = "" +
 	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"G\n" +
 	"\vBuildListed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
-	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"\xc7\x02\n" +
+	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"v\n" +
+	"\fBuildWoundUp\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
+	"\x0eaccepted_index\x18\x02 \x01(\x04R\racceptedIndex\x12/\n" +
+	"\x05steps\x18\x03 \x03(\v2\x19.quarry.v1.UnfinishedStepR\x05steps\"\xc7\x02\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +
@@ -2167,7 +2274,7 @@ const file_fact_proto_rawDesc = "" +
 	"\ttentative\x18G \x01(\bR\ttentative\x12\x14\n" +
 	"\x05likes\x18\x05 \x01(\x06R\x05likes\x12\"\n" +
 	"\fmilliseconds\x18\x06 \x01(\rR\fmilliseconds\x12\x1c\n" +
-	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\xbf\x01\n" +
+	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\xd8\x02\n" +
 	"\vStepStopped\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12%\n" +
@@ -2176,7 +2283,11 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"hand_backs\x18\x04 \x01(\rB\x04\x80\xb5\x18\tR\thandBacks\x12!\n" +
 	"\tfailed_on\x18\x14 \x03(\tB\x04\x80\xb5\x18\n" +
-	"R\bfailedOn\x12\x1b\n" +
+	"R\bfailedOn\x12G\n" +
+	"\x0ffailed_attempts\x18\x15 \x03(\v2\x18.quarry.v1.FailedAttemptB\x04\x80\xb5\x18\vR\x0efailedAttempts\x12#\n" +
+	"\n" +
+	"kept_until\x18\x16 \x01(\x03B\x04\x80\xb5\x18\vR\tkeptUntil\x12)\n" +
+	"\rdropped_index\x18\x17 \x01(\x04B\x04\x80\xb5\x18\vR\fdroppedIndex\x12\x1b\n" +
 	"\x05route\x18\xe6\x01 \x01(\x06B\x04\x80\xb5\x18\n" +
 	"R\x05route\"\xd8\x02\n" +
 	"\vBuilderSeen\x12\x12\n" +
@@ -2244,7 +2355,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FetchAllowed)(nil),    // 1: quarry.v1.FetchAllowed
@@ -2257,90 +2368,96 @@ var file_fact_proto_goTypes = []any{
 	(*EntriesLapsed)(nil),   // 8: quarry.v1.EntriesLapsed
 	(*BuildTimed)(nil),      // 9: quarry.v1.BuildTimed
 	(*BuildListed)(nil),     // 10: quarry.v1.BuildListed
-	(*StepSucceeded)(nil),   // 11: quarry.v1.StepSucceeded
-	(*StepStopped)(nil),     // 12: quarry.v1.StepStopped
-	(*BuilderSeen)(nil),     // 13: quarry.v1.BuilderSeen
-	(*FarmDivided)(nil),     // 14: quarry.v1.FarmDivided
-	(*BuilderMove)(nil),     // 15: quarry.v1.BuilderMove
-	(*CellPost)(nil),        // 16: quarry.v1.CellPost
-	(*CellTable)(nil),       // 17: quarry.v1.CellTable
-	(*PlatformCells)(nil),   // 18: quarry.v1.PlatformCells
-	(*WarmLineage)(nil),     // 19: quarry.v1.WarmLineage
-	(*RecordsMoved)(nil),    // 20: quarry.v1.RecordsMoved
-	(*RecordMove)(nil),      // 21: quarry.v1.RecordMove
-	(*Receipt)(nil),         // 22: quarry.v1.Receipt
-	(*PlatformImage)(nil),   // 23: quarry.v1.PlatformImage
-	(*QuarantineRule)(nil),  // 24: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 25: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 26: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 27: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 28: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 29: quarry.v1.MemberList
-	(*Pin)(nil),             // 30: quarry.v1.Pin
-	(*UsageNoted)(nil),      // 31: quarry.v1.UsageNoted
-	(*BuildRequest)(nil),    // 32: quarry.v1.BuildRequest
-	(*BuildSource)(nil),     // 33: quarry.v1.BuildSource
-	(*Failure)(nil),         // 34: quarry.v1.Failure
-	(*BuildResult)(nil),     // 35: quarry.v1.BuildResult
-	(*Ref)(nil),             // 36: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 37: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 38: quarry.v1.Origin
-	(*NamedNode)(nil),       // 39: quarry.v1.NamedNode
+	(*BuildWoundUp)(nil),    // 11: quarry.v1.BuildWoundUp
+	(*StepSucceeded)(nil),   // 12: quarry.v1.StepSucceeded
+	(*StepStopped)(nil),     // 13: quarry.v1.StepStopped
+	(*BuilderSeen)(nil),     // 14: quarry.v1.BuilderSeen
+	(*FarmDivided)(nil),     // 15: quarry.v1.FarmDivided
+	(*BuilderMove)(nil),     // 16: quarry.v1.BuilderMove
+	(*CellPost)(nil),        // 17: quarry.v1.CellPost
+	(*CellTable)(nil),       // 18: quarry.v1.CellTable
+	(*PlatformCells)(nil),   // 19: quarry.v1.PlatformCells
+	(*WarmLineage)(nil),     // 20: quarry.v1.WarmLineage
+	(*RecordsMoved)(nil),    // 21: quarry.v1.RecordsMoved
+	(*RecordMove)(nil),      // 22: quarry.v1.RecordMove
+	(*Receipt)(nil),         // 23: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 24: quarry.v1.PlatformImage
+	(*QuarantineRule)(nil),  // 25: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 26: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 27: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 28: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 29: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 30: quarry.v1.MemberList
+	(*Pin)(nil),             // 31: quarry.v1.Pin
+	(*UsageNoted)(nil),      // 32: quarry.v1.UsageNoted
+	(*BuildRequest)(nil),    // 33: quarry.v1.BuildRequest
+	(*BuildSource)(nil),     // 34: quarry.v1.BuildSource
+	(*Failure)(nil),         // 35: quarry.v1.Failure
+	(*BuildResult)(nil),     // 36: quarry.v1.BuildResult
+	(*Ref)(nil),             // 37: quarry.v1.Ref
+	(*UnfinishedStep)(nil),  // 38: quarry.v1.UnfinishedStep
+	(*TraceEntry)(nil),      // 39: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 40: quarry.v1.Origin
+	(*FailedAttempt)(nil),   // 41: quarry.v1.FailedAttempt
+	(*NamedNode)(nil),       // 42: quarry.v1.NamedNode
 }
 var file_fact_proto_depIdxs = []int32{
-	22, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	23, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
 	4,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	6,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	11, // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	23, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	22, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	13, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	24, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	25, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	26, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	27, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	28, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	12, // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	24, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	23, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	14, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	25, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	26, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	27, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	28, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	29, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	9,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
 	10, // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	29, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	3,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
-	7,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	8,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	30, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	30, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	30, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
-	12, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
-	5,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	20, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
-	1,  // 24: quarry.v1.Fact.fetch_allowed:type_name -> quarry.v1.FetchAllowed
-	31, // 25: quarry.v1.Fact.usage_noted:type_name -> quarry.v1.UsageNoted
-	2,  // 26: quarry.v1.Fact.dashboard_named:type_name -> quarry.v1.DashboardNamed
-	14, // 27: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
-	15, // 28: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
-	16, // 29: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
-	32, // 30: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	22, // 31: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	23, // 32: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	33, // 33: quarry.v1.BuildAccepted.source:type_name -> quarry.v1.BuildSource
-	34, // 34: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	35, // 35: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	36, // 36: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	36, // 37: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	37, // 38: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	22, // 39: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	38, // 40: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	19, // 41: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	17, // 42: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
-	15, // 43: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
-	18, // 44: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	39, // 45: quarry.v1.WarmLineage.sample:type_name -> quarry.v1.NamedNode
-	21, // 46: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	36, // 47: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	11, // 14: quarry.v1.Fact.build_wound_up:type_name -> quarry.v1.BuildWoundUp
+	30, // 15: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	3,  // 16: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
+	7,  // 17: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	8,  // 18: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
+	31, // 19: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	31, // 20: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	31, // 21: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	13, // 22: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
+	5,  // 23: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
+	21, // 24: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
+	1,  // 25: quarry.v1.Fact.fetch_allowed:type_name -> quarry.v1.FetchAllowed
+	32, // 26: quarry.v1.Fact.usage_noted:type_name -> quarry.v1.UsageNoted
+	2,  // 27: quarry.v1.Fact.dashboard_named:type_name -> quarry.v1.DashboardNamed
+	15, // 28: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
+	16, // 29: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
+	17, // 30: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
+	33, // 31: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	23, // 32: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	24, // 33: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	34, // 34: quarry.v1.BuildAccepted.source:type_name -> quarry.v1.BuildSource
+	35, // 35: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	36, // 36: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	37, // 37: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	37, // 38: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	38, // 39: quarry.v1.BuildWoundUp.steps:type_name -> quarry.v1.UnfinishedStep
+	39, // 40: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	23, // 41: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	40, // 42: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	41, // 43: quarry.v1.StepStopped.failed_attempts:type_name -> quarry.v1.FailedAttempt
+	20, // 44: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	18, // 45: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	16, // 46: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	19, // 47: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	42, // 48: quarry.v1.WarmLineage.sample:type_name -> quarry.v1.NamedNode
+	22, // 49: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	37, // 50: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -2370,6 +2487,7 @@ func file_fact_proto_init() {
 		(*Fact_TokenUsed)(nil),
 		(*Fact_BuildTimed)(nil),
 		(*Fact_BuildListed)(nil),
+		(*Fact_BuildWoundUp)(nil),
 		(*Fact_MembersChanged)(nil),
 		(*Fact_BuilderRemoved)(nil),
 		(*Fact_ProtocolRaised)(nil),
@@ -2395,7 +2513,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (x Fault_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault_Cause.Descriptor instead.
 func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{14, 0}
+	return file_work_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type SeatRequest struct {
@@ -813,7 +813,8 @@ type LogExcerpt struct {
 	Lease         *LeaseName             `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"` // of data; more than was asked for if the builder has dropped some
 	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	Step          []byte                 `protobuf:"bytes,5,opt,name=step,proto3" json:"step,omitempty"` // in place of a lease: the end of what the step with this id prints, or printed before it was stopped
+	Step          []byte                 `protobuf:"bytes,5,opt,name=step,proto3" json:"step,omitempty"`         // in place of a lease: the end of what the step with this id prints, or printed before it was stopped
+	Printing      []*PrintingRun         `protobuf:"bytes,6,rep,name=printing,proto3" json:"printing,omitempty"` // in place of data, if step is all zeros: the runs for which there would be some
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +884,74 @@ func (x *LogExcerpt) GetStep() []byte {
 	return nil
 }
 
+func (x *LogExcerpt) GetPrinting() []*PrintingRun {
+	if x != nil {
+		return x.Printing
+	}
+	return nil
+}
+
+// A run that has printed something. Its times are in microseconds before the answer.
+type PrintingRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          []byte                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Began         int64                  `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
+	Stopped       int64                  `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"` // 0 if it goes on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrintingRun) Reset() {
+	*x = PrintingRun{}
+	mi := &file_work_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrintingRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrintingRun) ProtoMessage() {}
+
+func (x *PrintingRun) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrintingRun.ProtoReflect.Descriptor instead.
+func (*PrintingRun) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PrintingRun) GetStep() []byte {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *PrintingRun) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *PrintingRun) GetStopped() int64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
 // Unique across leaders.
 type LeaseName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -894,7 +963,7 @@ type LeaseName struct {
 
 func (x *LeaseName) Reset() {
 	*x = LeaseName{}
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +975,7 @@ func (x *LeaseName) String() string {
 func (*LeaseName) ProtoMessage() {}
 
 func (x *LeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +988,7 @@ func (x *LeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseName.ProtoReflect.Descriptor instead.
 func (*LeaseName) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9}
+	return file_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseName) GetTerm() uint64 {
@@ -990,7 +1059,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1071,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1084,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10}
+	return file_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lease) GetName() *LeaseName {
@@ -1237,7 +1306,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1318,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1331,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11}
+	return file_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetLease() *Lease {
@@ -1412,7 +1481,7 @@ type Success struct {
 
 func (x *Success) Reset() {
 	*x = Success{}
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1493,7 @@ func (x *Success) String() string {
 func (*Success) ProtoMessage() {}
 
 func (x *Success) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1506,7 @@ func (x *Success) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Success.ProtoReflect.Descriptor instead.
 func (*Success) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{12}
+	return file_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Success) GetOutputs() []*NamedNode {
@@ -1551,7 +1620,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_work_proto_msgTypes[13]
+	mi := &file_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1632,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[13]
+	mi := &file_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1645,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{13}
+	return file_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timing) GetStage() int64 {
@@ -1618,7 +1687,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_work_proto_msgTypes[14]
+	mi := &file_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1699,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[14]
+	mi := &file_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1712,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{14}
+	return file_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fault) GetCause() Fault_Cause {
@@ -1678,7 +1747,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_work_proto_msgTypes[15]
+	mi := &file_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1759,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[15]
+	mi := &file_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1772,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{15}
+	return file_work_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Acknowledgement) GetName() *LeaseName {
@@ -1797,14 +1866,19 @@ const file_work_proto_rawDesc = "" +
 	"\x06builds\x18\x02 \x03(\tR\x06builds\"P\n" +
 	"\bPrefetch\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
-	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x94\x01\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\xc8\x01\n" +
 	"\n" +
 	"LogExcerpt\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x04R\bquestion\x12*\n" +
 	"\x05lease\x18\x02 \x01(\v2\x14.quarry.v1.LeaseNameR\x05lease\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
-	"\x04step\x18\x05 \x01(\fR\x04step\"7\n" +
+	"\x04step\x18\x05 \x01(\fR\x04step\x122\n" +
+	"\bprinting\x18\x06 \x03(\v2\x16.quarry.v1.PrintingRunR\bprinting\"Q\n" +
+	"\vPrintingRun\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\fR\x04step\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\x03R\astopped\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x95\x06\n" +
@@ -1914,7 +1988,7 @@ func file_work_proto_rawDescGZIP() []byte {
 }
 
 var file_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_work_proto_goTypes = []any{
 	(Fault_Cause)(0),        // 0: quarry.v1.Fault.Cause
 	(*SeatRequest)(nil),     // 1: quarry.v1.SeatRequest
@@ -1926,68 +2000,70 @@ var file_work_proto_goTypes = []any{
 	(*Joiners)(nil),         // 7: quarry.v1.Joiners
 	(*Prefetch)(nil),        // 8: quarry.v1.Prefetch
 	(*LogExcerpt)(nil),      // 9: quarry.v1.LogExcerpt
-	(*LeaseName)(nil),       // 10: quarry.v1.LeaseName
-	(*Lease)(nil),           // 11: quarry.v1.Lease
-	(*Report)(nil),          // 12: quarry.v1.Report
-	(*Success)(nil),         // 13: quarry.v1.Success
-	(*Timing)(nil),          // 14: quarry.v1.Timing
-	(*Fault)(nil),           // 15: quarry.v1.Fault
-	(*Acknowledgement)(nil), // 16: quarry.v1.Acknowledgement
-	(*NamedNode)(nil),       // 17: quarry.v1.NamedNode
-	(*Origin)(nil),          // 18: quarry.v1.Origin
-	(*Failure)(nil),         // 19: quarry.v1.Failure
-	(*Ref)(nil),             // 20: quarry.v1.Ref
-	(*Receipt)(nil),         // 21: quarry.v1.Receipt
-	(*Piece)(nil),           // 22: quarry.v1.Piece
+	(*PrintingRun)(nil),     // 10: quarry.v1.PrintingRun
+	(*LeaseName)(nil),       // 11: quarry.v1.LeaseName
+	(*Lease)(nil),           // 12: quarry.v1.Lease
+	(*Report)(nil),          // 13: quarry.v1.Report
+	(*Success)(nil),         // 14: quarry.v1.Success
+	(*Timing)(nil),          // 15: quarry.v1.Timing
+	(*Fault)(nil),           // 16: quarry.v1.Fault
+	(*Acknowledgement)(nil), // 17: quarry.v1.Acknowledgement
+	(*NamedNode)(nil),       // 18: quarry.v1.NamedNode
+	(*Origin)(nil),          // 19: quarry.v1.Origin
+	(*Failure)(nil),         // 20: quarry.v1.Failure
+	(*Ref)(nil),             // 21: quarry.v1.Ref
+	(*Receipt)(nil),         // 22: quarry.v1.Receipt
+	(*Piece)(nil),           // 23: quarry.v1.Piece
 }
 var file_work_proto_depIdxs = []int32{
 	5,  // 0: quarry.v1.SeatRequest.state:type_name -> quarry.v1.BuilderState
 	5,  // 1: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
-	11, // 2: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
-	12, // 3: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	10, // 4: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	10, // 5: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
+	12, // 2: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
+	13, // 3: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
+	11, // 4: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	11, // 5: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
 	9,  // 6: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	10, // 7: quarry.v1.BuilderMessage.begun:type_name -> quarry.v1.LeaseName
+	11, // 7: quarry.v1.BuilderMessage.begun:type_name -> quarry.v1.LeaseName
 	4,  // 8: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
-	11, // 9: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	10, // 10: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	16, // 11: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	12, // 9: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	11, // 10: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	17, // 11: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
 	9,  // 12: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
 	8,  // 13: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	10, // 14: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	11, // 14: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
 	7,  // 15: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
-	10, // 16: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
-	17, // 17: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	10, // 18: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	10, // 19: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	17, // 20: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	17, // 21: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	18, // 22: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	11, // 23: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	13, // 24: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	19, // 25: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	15, // 26: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	14, // 27: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	17, // 28: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	20, // 29: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	21, // 30: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	14, // 31: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	20, // 32: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	17, // 33: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	20, // 34: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
-	0,  // 35: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	20, // 36: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	10, // 37: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 38: quarry.v1.Dispatch.Seat:input_type -> quarry.v1.SeatRequest
-	22, // 39: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	2,  // 40: quarry.v1.Dispatch.Seat:output_type -> quarry.v1.BuilderSeat
-	22, // 41: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	40, // [40:42] is the sub-list for method output_type
-	38, // [38:40] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 16: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
+	18, // 17: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	11, // 18: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	10, // 19: quarry.v1.LogExcerpt.printing:type_name -> quarry.v1.PrintingRun
+	11, // 20: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	18, // 21: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	18, // 22: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	19, // 23: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	12, // 24: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	14, // 25: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	20, // 26: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	16, // 27: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	15, // 28: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	18, // 29: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	21, // 30: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	22, // 31: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	15, // 32: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	21, // 33: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	18, // 34: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	21, // 35: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
+	0,  // 36: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	21, // 37: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	11, // 38: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 39: quarry.v1.Dispatch.Seat:input_type -> quarry.v1.SeatRequest
+	23, // 40: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	2,  // 41: quarry.v1.Dispatch.Seat:output_type -> quarry.v1.BuilderSeat
+	23, // 42: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	41, // [41:43] is the sub-list for method output_type
+	39, // [39:41] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1997,7 +2073,7 @@ func file_work_proto_init() {
 	}
 	file_common_proto_init()
 	file_pieces_proto_init()
-	file_work_proto_msgTypes[11].OneofWrappers = []any{
+	file_work_proto_msgTypes[12].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),
 		(*Report_Fault)(nil),
@@ -2008,7 +2084,7 @@ func file_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_work_proto_rawDesc), len(file_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
