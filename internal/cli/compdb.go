@@ -67,8 +67,7 @@ func (c *compdbCommand) run(command *cobra.Command, args []string) error {
 				return c.conclude(ctx, farm, id, result)
 			}
 			c.notef("Leaving out the generated headers that need %s.", result.Failure.Step)
-			source.Text = c.project.ForTree(g)
-			if sealed, err = c.seal(ctx, source, client.Seal); err != nil {
+			if sealed, err = c.derive(ctx, sealed, c.project.ForTree(g)); err != nil {
 				return err
 			}
 		}

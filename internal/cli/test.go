@@ -183,8 +183,7 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 				t.notef("%s looked for files that were not built, and will run again with those.", count(int64(round.Again),
 					"test"))
 			}
-			source.Text = round.Recipe
-			if sealed, err = t.seal(ctx, source, client.Seal); err != nil {
+			if sealed, err = t.derive(ctx, sealed, round.Recipe); err != nil {
 				return err
 			}
 		}
@@ -194,6 +193,13 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 				source.File)
 		}
 		return t.report(ctx, farm, results, names, names == nil || plan.MayLackTests())
+	})
+}
+
+// derive seals a later build of a command over the sources of its first, so that the user may go on editing.
+func (b *buildCommand) derive(ctx context.Context, earlier *client.Sealed, text []byte) (*client.Sealed, error) {
+	return b.seal(ctx, client.Source{}, func(ctx context.Context, _ client.Source) (*client.Sealed, error) {
+		return earlier.Derive(ctx, text)
 	})
 }
 

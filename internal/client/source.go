@@ -61,6 +61,7 @@ type Sealed struct {
 	LacksGit bool
 
 	source   Source
+	snapshot *checkout.Snapshot
 	origin   func() *wire.BuildSource // nil after SealFrom
 	recipe   content.Ref
 	bundle   *content.Bundle
@@ -87,6 +88,16 @@ func SealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle, fil
 	sealed := &Sealed{source: Source{File: file}, reseals: maxReseals}
 	snapshot, err := checkout.SealFrom(ctx, files, bundle, file)
 	return sealed, sealed.take(ctx, snapshot, err)
+}
+
+// Derive seals another text of the recipe file over the same sources, whatever the disk holds by now. It must follow a
+// Submit of s, since that may seal again.
+func (s *Sealed) Derive(ctx context.Context, text []byte) (*Sealed, error) {
+	derived := &Sealed{source: Source{File: s.source.File, Text: text}, origin: s.origin, reseals: maxReseals}
+	snapshot, err := s.snapshot.Derive(ctx, text)
+	err = derived.take(ctx, snapshot, err)
+	derived.remember = nil // s has done that
+	return derived, err
 }
 
 // LeftOut returns the absolute paths that git ignores in the source directories, and that no recipe names itself.
@@ -150,7 +161,7 @@ func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err erro
 	if err != nil {
 		return &InputError{err}
 	}
-	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
+	s.snapshot, s.recipe, s.Outputs = snapshot, snapshot.Recipe, snapshot.Outputs
 	s.remember, s.hidesGit = snapshot.Remember, snapshot.HidesGit
 	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
 	s.directories, s.leftOut, s.LacksGit = snapshot.Directories, snapshot.LeftOut, snapshot.LacksGit

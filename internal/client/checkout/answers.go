@@ -42,9 +42,13 @@ func (f *answeringFiles) Read(ctx context.Context, name string) ([]byte, error) 
 	data, err := f.Files.Read(ctx, name)
 	f.hidesGit = f.hidesGit || mentions(data, recipe.NoGitReference)
 	if f.unasking = err == nil && isOfEarlierInit(data); f.unasking {
-		data = programInput().ReplaceAll(data, []byte(`$0, ".": "`+recipe.GitReference+`./"`))
+		data = withTripwire(data)
 	}
 	return data, err
+}
+
+func withTripwire(data []byte) []byte {
+	return programInput().ReplaceAll(data, []byte(`$0, ".": "`+recipe.GitReference+`./"`))
 }
 
 // searchedBytes take one thread half a millisecond. A recipe may have hundreds of megabytes.

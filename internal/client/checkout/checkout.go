@@ -30,6 +30,7 @@ type Snapshot struct {
 	HidesGit bool
 
 	stats *filetree.StatCache // may be nil
+	seen  *record             // only from Seal
 }
 
 // Seal reads the disk as it is at some time after this process began, and after any earlier call.
@@ -90,11 +91,16 @@ func read(
 	scanner := filetree.NewScanner(bundle, options)
 	files := &notingFiles{Files: scanner, text: text}
 	answering := &answeringFiles{Files: files, scanner: scanner, bundle: bundle}
-	snapshot, err := SealFrom(ctx, answering, bundle, file, settings...)
+	var outer seal.Files = answering
+	seen := &record{file: file, names: map[string]string{}, texts: map[string][]byte{}}
+	if text != nil { // only such a recipe is small, and has others derived from it
+		outer = recordingFiles{answering, seen}
+	}
+	snapshot, err := SealFrom(ctx, outer, bundle, file, settings...)
 	if err == nil {
 		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
 		snapshot.LeftOut, snapshot.LacksGit = scanner.LeftOut(), answering.lacksGit
-		snapshot.HidesGit = answering.hidesGit
+		snapshot.HidesGit, snapshot.seen = answering.hidesGit, seen
 	}
 	return snapshot, err
 }

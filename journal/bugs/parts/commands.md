@@ -72,3 +72,4 @@
 | [A sparse checkout uploaded an ignored file](../sparse-checkout-leaks.md) | Git gets the rules that only its index has. |
 | [A worktree below `.git` uploaded an ignored file](../worktree-below-git-leaks.md) | The innermost checkout is found first. |
 | [A submodule without its repository uploaded ignored files](../astray-repository-leaks.md) | A `.git` that leads nowhere is refused. |
+| [`quarry test` passed on a mix of two branches](../test-mixed-two-snapshots.md) | each round sealed the sources again |
