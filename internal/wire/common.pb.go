@@ -817,8 +817,10 @@ type Origin struct {
 	Build   string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"` // the first that waited for it; empty for an audit
 	Started int64                  `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
 	// Only of a rerun: all the builds that waited for it, and the identity by which they did.
-	Builds        []string `protobuf:"bytes,4,rep,name=builds,proto3" json:"builds,omitempty"`
-	Id            []byte   `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	Builds []string `protobuf:"bytes,4,rep,name=builds,proto3" json:"builds,omitempty"`
+	Id     []byte   `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	// Only in the lease of a fetch: a hash of its URLs. It is here because builders of every release send the origin back.
+	Urls          uint64 `protobuf:"fixed64,6,opt,name=urls,proto3" json:"urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +888,13 @@ func (x *Origin) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Origin) GetUrls() uint64 {
+	if x != nil {
+		return x.Urls
+	}
+	return 0
 }
 
 // A Conflict that one of a build's reruns came to. It fails a check, whatever happens later.
@@ -1658,13 +1667,14 @@ const file_common_proto_rawDesc = "" +
 	"\abuilder\x18\x04 \x01(\tR\abuilder\x12)\n" +
 	"\x10recorded_builder\x18< \x01(\tR\x0frecordedBuilder\x12)\n" +
 	"\x10recorded_started\x18F \x01(\x03R\x0frecordedStarted\x12)\n" +
-	"\x06origin\x18H \x01(\v2\x11.quarry.v1.OriginR\x06origin\"t\n" +
+	"\x06origin\x18H \x01(\v2\x11.quarry.v1.OriginR\x06origin\"\x8e\x01\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
 	"\astarted\x18\x03 \x01(\x03R\astarted\x12\x16\n" +
 	"\x06builds\x18\x04 \x03(\tR\x06builds\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\fR\x02id\"f\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\x12\x18\n" +
+	"\x04urls\x18\x06 \x01(\x06B\x04\x80\xb5\x18\vR\x04urls\"f\n" +
 	"\n" +
 	"Difference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
