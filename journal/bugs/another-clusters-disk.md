@@ -6,6 +6,6 @@
 
 **Fix.** `witness/owner.json` names the cluster's key and addresses, and whether it has a bucket. A node refuses a directory if both key and addresses differ, or if the bucket is left out. A restore sets the file aside. `TestANodeTakesOnlyADirectoryOfItsOwnCluster` shows it.
 
-**Limit.** A directory of an earlier release names no addresses, so a slip looks like a new key. The node takes it, collects nothing for a day, and gives it back if the first cluster returns. Two clusters with the very same addresses cannot be told apart.
+**Limit.** A directory of an earlier release names no addresses, so a slip looks like a new key. The node takes it, collects nothing for a day, and gives it back if the first cluster returns. Two clusters with the very same addresses are told apart [by their ledgers](same-addresses-other-cluster.md).
 
 **Cost.** One sync at the first start.

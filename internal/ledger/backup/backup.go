@@ -34,7 +34,7 @@ const (
 )
 
 // kept are the beginnings of the keys that a backup holds.
-var kept = [][]byte{
+var kept = append([][]byte{
 	{disk.PrefixKey}, {disk.PrefixTold},
 	{disk.PrefixLaterRun}, {disk.PrefixLaterReports}, {disk.PrefixLapse}, {disk.PrefixLaterLog}, {disk.PrefixPin},
 	{disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
@@ -44,14 +44,20 @@ var kept = [][]byte{
 	disk.MetaKey("calendar"),
 	disk.MetaKey("protocol"),
 	{disk.PrefixQuarantine}, {disk.PrefixRerun}, {disk.PrefixTrace},
-}
+}, newKinds...)
+
+// newKinds are those of kept that a backup of release 0.10 lacks.
+var newKinds = [][]byte{{disk.PrefixMirrors}}
 
 var clusterKey = disk.MetaKey("cluster")
 
-// laterKind goes before the key of a kind of row that release 0.8 lacks. Its clients verify a backup that they fetch,
-// and pass any key that begins so. The protocol itself keeps them from restoring it. Those of 0.9 take it off once, so
-// it goes twice before a kind that they lack.
-var laterKind = disk.MetaKey("protocol/")
+// A client verifies the backup that it fetches, and passes any key that begins as the protocol's does. So a mark that
+// begins so goes before the key of a kind of row that the last release lacks. The protocol itself keeps that release from
+// restoring it.
+var (
+	newMark = disk.MetaKey("protocol 11/")
+	oldMark = disk.MetaKey("protocol/") // which releases 0.9 and 0.10 put once or twice, and the latter takes off
+)
 
 // ErrBad reports a file that is no whole backup, or not one that this version can read.
 var ErrBad = errors.New("not a usable backup")
@@ -78,12 +84,10 @@ func Write(to io.Writer, snapshot *disk.Snapshot, cluster string) error {
 	for _, from := range kept {
 		end := slices.Clone(from)
 		end[len(end)-1]++
+		isNew := slices.ContainsFunc(newKinds, func(kind []byte) bool { return bytes.Equal(kind, from) })
 		err := snapshot.Scan(from, end, func(key, value []byte) error {
-			switch kind := key[0]; { // new kinds go down the alphabet
-			case kind <= disk.PrefixKey:
-				key = slices.Concat(laterKind, laterKind, key)
-			case kind <= disk.PrefixLaterRun:
-				key = slices.Concat(laterKind, key)
+			if isNew {
+				key = slices.Concat(newMark, key)
 			}
 			_ = field(key)
 			return field(value)
@@ -124,8 +128,10 @@ func read(from io.Reader, visit func(key, value []byte) error) (Summary, error) 
 		if key.Len() == 0 {
 			return summary, r.end()
 		}
-		for bytes.HasPrefix(key.Bytes(), laterKind) {
-			key.Next(len(laterKind))
+		for _, mark := range [][]byte{newMark, oldMark, oldMark} {
+			if bytes.HasPrefix(key.Bytes(), mark) {
+				key.Next(len(mark))
+			}
 		}
 		named := bytes.Equal(key.Bytes(), clusterKey)
 		if !named && !slices.ContainsFunc(kept, func(from []byte) bool { return bytes.HasPrefix(key.Bytes(), from) }) {

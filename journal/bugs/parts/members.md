@@ -53,3 +53,5 @@
 | [A build uploaded a copy of its user's key](../build-uploads-a-copy-of-the-key.md) | what is sent is searched for the key |
 | [A build can upload a key that the client does not recognise](../keys-that-go-unseen.md) | open |
 | [Schedulers and cache nodes were ready while they refused every connection](../ready-without-descriptors.md) | only the gateway had the check |
+| [A cluster with the same addresses collected another's pinned content](../same-addresses-other-cluster.md) | A directory remembers its ledgers through a change of key. |
+| [A restore failed an accepted build that had yet to fetch](../backup-lacks-prefixes.md) | A backup holds the allowed prefixes. |

@@ -1,0 +1,26 @@
+package backup_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/ledger/backup"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A restored cluster takes up its builds at once, so no operator could allow their fetches in time.
+func TestARestoredLedgerAllowsTheSamePrefixes(t *testing.T) {
+	s, _ := filled(t, 2)
+	prefixes := []string{"https://mirror.example/go/", "https://mirror.example/npm/"}
+	apply(t, s, &wire.Fact{Kind: &wire.Fact_FetchAllowed{FetchAllowed: &wire.FetchAllowed{Prefixes: prefixes}}})
+	file, err := write(s, func() {})
+	must(t, err)
+	files := vfs.NewMem()
+	must(t, backup.Restore(files, "dir", bytes.NewReader(file)))
+	if restored, _ := open(t, files); !slices.Equal(restored.FetchFrom(), prefixes) {
+		t.Errorf("it allows %q", restored.FetchFrom())
+	}
+}
