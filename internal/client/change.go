@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -21,7 +22,7 @@ func (c *Client) Change(ctx context.Context, request *wire.ChangeRequest, waitin
 	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 		return "", err
 	}
-	for {
+	for request := proto.CloneOf(request); ; {
 		var response *wire.ChangeResponse
 		err := c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
 			response, err = unary(ctx, wire.NewChangesClient(conn).Change, request)
@@ -31,6 +32,7 @@ func (c *Client) Change(ctx context.Context, request *wire.ChangeRequest, waitin
 		if err != nil || response.GetWaitingFor() == "" {
 			return role, translate(err)
 		}
+		request.TakenIn = cmp.Or(response.GetTakenIn(), request.GetTakenIn())
 		waiting(response.GetWaitingFor())
 		if err := sleep(ctx, changePoll); err != nil {
 			return role, err

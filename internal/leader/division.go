@@ -143,6 +143,9 @@ func (l *Leader) isIdle() bool {
 	return len(l.builds) == 0 && l.allCells(func(s *message.Summary) bool { return s.Steps+s.Running == 0 })
 }
 
+// FixedCells returns the number of cells that was last set, or 0 if that follows the farm's size.
+func (l *Leader) FixedCells() int { return l.division.fixed }
+
 // SetCells fixes the number of cells, or with 0 lets it follow the farm's size. It returns what that still waits for,
 // or "". The caller repeats it until then, since a later leader knows only what the ledger has.
 func (l *Leader) SetCells(cells int) (waitingFor string) {

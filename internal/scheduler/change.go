@@ -98,18 +98,20 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 	if err != nil {
 		return nil, err
 	}
-	response := &wire.ChangeResponse{Role: string(trust.RoleCache)}
+	response, taken := &wire.ChangeResponse{Role: string(trust.RoleCache)}, request.GetTakenIn() == t.number
 	switch name, action := request.GetName(), request.GetAction(); {
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER, action == wire.ChangeRequest_ACTION_AWAIT_VOTE, action == wire.ChangeRequest_ACTION_REMOVE_SCHEDULER:
 		return t.changeScheduler(ctx, members, request)
 	case action == wire.ChangeRequest_ACTION_SET_ZONES:
-		response.WaitingFor, err = t.setZones(ctx, members, request.GetZones())
+		response.TakenIn = t.number
+		response.WaitingFor, err = t.setZones(ctx, members, request.GetZones(), taken)
 	case action == wire.ChangeRequest_ACTION_SET_FETCH_FROM:
 		err = t.setFetchFrom(ctx, request.GetPrefixes())
 	case action == wire.ChangeRequest_ACTION_SET_DASHBOARD:
 		err = t.setDashboard(ctx, request.GetAddress())
 	case action == wire.ChangeRequest_ACTION_SET_CELLS:
-		response.WaitingFor, err = t.setCells(ctx, request.GetCells())
+		response.TakenIn = t.number
+		response.WaitingFor, err = t.setCells(ctx, int(request.GetCells()), taken)
 	case action <= wire.ChangeRequest_ACTION_UNSPECIFIED || action > wire.ChangeRequest_ACTION_ADD_CACHE:
 		err = status.Errorf(codes.InvalidArgument, "this scheduler does not know the action %v", action)
 	case members.Find(trust.RoleScheduler, name) != nil:
@@ -128,11 +130,23 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 	return response, err
 }
 
-func (t *term) setCells(ctx context.Context, cells uint32) (waitingFor string, err error) {
-	if err := cluster.CheckCells(int(cells)); err != nil {
+func (t *term) setCells(ctx context.Context, cells int, taken bool) (waitingFor string, err error) {
+	if err := cluster.CheckCells(cells); err != nil {
 		return "", invalid(err)
 	}
-	return ask(ctx, t, func() string { return t.leader.SetCells(int(cells)) })
+	replaced, err := ask(ctx, t, func() bool {
+		if taken && t.leader.FixedCells() != cells {
+			return true
+		}
+		waitingFor = t.leader.SetCells(cells)
+		return false
+	})
+	if err != nil {
+		return "", err
+	} else if replaced {
+		return "", refusef("a later command has asked for another number of cells, and takes the place of this one")
+	}
+	return waitingFor, nil
 }
 
 func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (*wire.ChangeResponse, error) {

@@ -13,7 +13,7 @@ import (
 
 // setZones gives members their zones in one revision, and then waits for what follows from that.
 func (t *term) setZones(
-	ctx context.Context, members cluster.Members, zones map[string]string,
+	ctx context.Context, members cluster.Members, zones map[string]string, taken bool,
 ) (waitingFor string, err error) {
 	changes := false
 	for _, name := range slices.Sorted(maps.Keys(zones)) {
@@ -29,6 +29,8 @@ func (t *term) setZones(
 		}
 	}
 	switch {
+	case changes && taken:
+		return "", refusef("a later command has given one of these nodes another zone, and takes the place of this one")
 	case changes:
 		if members.Zoned() { // the nodes of one lost zone must not come to count as the loss of several
 			for _, member := range members.HoldingCaches() {

@@ -85,3 +85,4 @@
 | [A next attempt waited behind batch steps](../retry-behind-batch.md) | It waits for such a builder for 10 s. |
 | [A build waited for ever, once another build's guess had ended](../guess-ends-under-an-heir.md) | No task ends while a build waits for it. |
 | [After a move or an election, each want searched all waiters of its step](../restating-for-good.md) | A build's wants are a set. |
+| [Two `cluster cells` commands undid each other](../two-orders-undo-each-other.md) | A repeated request is no new order. |
