@@ -7,7 +7,7 @@
 | Reopen the failed build | Rejected. A client has been told its result, and a result never changes. |
 | The client counts: it tries the key with 1, 2, 3 appended | Rejected. The first build is forgotten first, and the count then starts again below a build that is still kept. Each try is also a round trip. |
 | The failed build's record names its successor | Rejected, for the same reason: that record goes first. |
-| **A row for the key, which names its present build** | Chosen. It is written only when a build is replaced, and deleted with the build that it names. |
+| **A row for the key, which names its present build** | Chosen. It is written only when a build is replaced, and deleted once that and the key's first build are [both forgotten](bugs/key-goes-back.md). |
 
 The ledger decides, so two jobs that are retried at once share one new build.
 

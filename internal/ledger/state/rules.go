@@ -173,10 +173,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(period),
 		KeptFor: fact.GetKeptFor(), AllStamped: a.noteAccepted(fact),
 	}
-	if id != fact.GetId() {
-		build.Key = fact.GetId()
-		a.rename(build.GetKey(), id)
-	}
+	a.giveKey(fact.GetId(), build)
 	a.putUnfinished(build)
 	return Outcome{Verdict: Recorded, Build: build}
 }

@@ -56,3 +56,4 @@
 | [A restore into files from `init --members` got no leader](../restore-with-changed-members.md) | refused by name |
 | [Each difference wrote a build's failures again](../differences-rewrite-failures.md) | A record is stored without its told failures |
 | [A leader that could commit nothing kept the lead](../leader-that-commits-nothing.md) | It resigns after 3 s of stuck entries, however the others are placed. |
+| [A key went back to the build that `--again` had replaced](../key-goes-back.md) | Its row outlasts the first build. |
