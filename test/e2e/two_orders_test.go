@@ -31,7 +31,8 @@ func TestAnOrderThatALaterOneHasReplacedEndsAndSaysSo(t *testing.T) {
 		equal(t, "the cell of "+name, status.Node(name).Cell, 1)
 	}
 
-	overtake(&wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_ZONES, Zones: map[string]string{"cache-1": "east"}},
+	zones := map[string]string{"cache-1": "east"}
+	overtake(&wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_ZONES, Zones: zones},
 		"cluster", "set-zone", "--dir", c.Dir, "west", "cache-1")
 	equal(t, "the zone", w.Status().Node("cache-1").Zone, "west")
 	w.Build(w.WriteRecipe("build.json", only(shell(random, nil))))

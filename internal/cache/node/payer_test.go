@@ -22,12 +22,14 @@ func TestOnlyThoseWhoActForOthersChargeAnotherUser(t *testing.T) {
 		f, data := newFarm(t, 1), noise(1, 100)
 		node := wire.NewCacheClient(f.Dial(f.Credential("caller", c.role), f.Caches[0], trust.RoleCache))
 		digest := content.Sum(data)
-		_, err := node.Write(t.Context(), &wire.WriteRequest{Digests: digest[:], Blobs: [][]byte{data}, User: []byte(c.named)})
+		request := &wire.WriteRequest{Digests: digest[:], Blobs: [][]byte{data}, User: []byte(c.named)}
+		_, err := node.Write(t.Context(), request)
 		check(t, err)
 		added, err := node.Added(t.Context(), &wire.AddedRequest{})
 		check(t, err)
-		if users := added.GetUsers(); len(users) != 1 || string(users[0]) != c.payer || added.GetBytes()[0] != int64(len(data)) {
-			t.Errorf("the role %s named %q: %q were charged %v, want %q", c.role, c.named, users, added.GetBytes(), c.payer)
+		users, bytes := added.GetUsers(), added.GetBytes()
+		if len(users) != 1 || string(users[0]) != c.payer || bytes[0] != int64(len(data)) {
+			t.Errorf("the role %s named %q: %q were charged %v, want %q", c.role, c.named, users, bytes, c.payer)
 		}
 	}
 }

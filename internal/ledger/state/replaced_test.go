@@ -33,7 +33,7 @@ func outlived() []turn {
 	return []turn{{&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: fact}}, Recorded}}
 }
 
-func expectNoKeyRows(t *testing.T, s *State) {
+func expectNoKeyRows(t *testing.T, s *State, _ []Outcome) {
 	must(t, s.disk.ScanPrefix(disk.PrefixKey, func(key, _ []byte) error {
 		t.Errorf("the row %q is still stored", key)
 		return nil
@@ -51,7 +51,8 @@ func TestAReplacedBuildNeverAnswersForItsKey(t *testing.T) {
 	} {
 		for _, next := range []*wire.Fact{plain, third} {
 			t.Run(name, func(t *testing.T) {
-				play(t, append(slices.Clone(before), turn{next, Recorded}, turn{next, Repeated}), func(t *testing.T, s *State, outcomes []Outcome) {
+				turns := append(slices.Clone(before), turn{next, Recorded}, turn{next, Repeated})
+				play(t, turns, func(t *testing.T, s *State, outcomes []Outcome) {
 					started, repeated := outcomes[len(before)].Build.GetId(), outcomes[len(before)+1].Build.GetId()
 					if started == "k" || started == retry || repeated != started {
 						t.Errorf("the key started %q, and then gave %q", started, repeated)
@@ -76,7 +77,7 @@ func TestAKeysRowGoesWithTheLastOfItsBuilds(t *testing.T) {
 		"whose id a new one takes": slices.Concat([]turn{forgotten(retry)}, outlived(), anew),
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, slices.Concat([]turn{raisedTo(11)}, story, end), func(t *testing.T, s *State, _ []Outcome) { expectNoKeyRows(t, s) })
+			play(t, slices.Concat([]turn{raisedTo(11)}, story, end), expectNoKeyRows)
 		})
 	}
 }
@@ -90,7 +91,7 @@ func TestALogOfProtocol10KeepsItsRulesForKeys(t *testing.T) {
 			turn{plain, Recorded}, raisedTo(11), turn{plain, Repeated}, forgotten(retry), turn{plain, Repeated}),
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, slices.Concat([]turn{raisedTo(10)}, story, end), func(t *testing.T, s *State, _ []Outcome) { expectNoKeyRows(t, s) })
+			play(t, slices.Concat([]turn{raisedTo(10)}, story, end), expectNoKeyRows)
 		})
 	}
 }

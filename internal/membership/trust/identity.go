@@ -41,7 +41,7 @@ func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder || r == Role
 // IsUser reports whether the role has what is granted to users. A viewer has only the part of that which reads.
 func (r Role) IsUser() bool { return r == RoleViewer || r == RoleUser || r == RoleCI || r == RoleAdmin }
 
-// ActsForOthers reports whether the role may name the user for whom it works: an admin's, or that of a cluster's process.
+// ActsForOthers reports whether the role may name the user for whom it works.
 func (r Role) ActsForOthers() bool { return r == RoleAdmin || r.IsNode() }
 
 // SharesGoResults reports whether the role may write Go's shared build cache.
@@ -79,7 +79,8 @@ func (i Identity) Validate() error {
 	return nil
 }
 
-// Payer returns the user for whom the holder's work counts, if it has named one or "". A node is no user, so it must name one.
+// Payer returns the user for whom the holder's work counts, if it has named one or "".
+// A node is no user, so it must name one.
 func (i Identity) Payer(named string) string {
 	if i.Role.ActsForOthers() && (named != "" || i.Role.IsNode()) {
 		return named
