@@ -29,7 +29,9 @@ func (s *Sealer) Verify(ctx context.Context, store content.Store, trusted ...con
 }
 
 // Retain is Verify that also makes all of that as durable as an upload would, and returns the receipts.
+// The client has no copy of it, so it gets the whole retention time, however briefly the build is kept.
 func (s *Sealer) Retain(ctx context.Context, store content.Store) (receipts []content.Receipt, err error) {
+	ctx = content.Backdated(ctx, 0)
 	err = s.walkAdopted(ctx, store, nil, func(c *closure, ctx context.Context) error {
 		more, missing, err := store.Retain(ctx, slices.Concat(c.trees, c.files))
 		if receipts = append(receipts, more...); err == nil && len(missing) > 0 {
