@@ -58,7 +58,9 @@ func (k *timekeeper) tick() {
 		return
 	}
 	heard := k.heard.Load()
-	if k.unrecorded += TickInterval; k.unrecorded < step && heard <= calendar.Present().GetNumber() {
+	// The ledger holds a brief build for two steps of the retention time that it knows, so it must know a new one at once.
+	known := retention.Microseconds() == k.state.Retention().Microseconds()
+	if k.unrecorded += TickInterval; k.unrecorded < step && heard <= calendar.Present().GetNumber() && known {
 		return
 	}
 	fact := &wire.TimePassed{
