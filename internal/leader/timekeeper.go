@@ -58,7 +58,7 @@ func (k *timekeeper) tick() {
 		return
 	}
 	heard := k.heard.Load()
-	// The ledger holds a brief build for two steps of the retention time that it knows, so it must know a new one at once.
+	// The ledger holds a brief build for two steps of the retention time that it knows, so a new one must not wait.
 	known := retention.Microseconds() == k.state.Retention().Microseconds()
 	if k.unrecorded += TickInterval; k.unrecorded < step && heard <= calendar.Present().GetNumber() && known {
 		return

@@ -44,7 +44,7 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 			for _, output := range k.lapsing[id].Outputs {
 				roots = append(roots, output.Node)
 			}
-			roots = append(roots, directories(k.lapsing[id].Reports)...)
+			roots = appendSome(roots, content.Tree(k.lapsing[id].Reports))
 		}
 		// The walk presumes, because other builds would wait with it for a directory.
 		var presumption content.Presumption

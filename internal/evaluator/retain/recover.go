@@ -146,7 +146,7 @@ func (k *Keeper) LookAgain(ctx context.Context, entries []*step.Entry) error {
 	}
 	entries, roots = slices.DeleteFunc(entries, func(entry *step.Entry) bool { return k.lacksOutput(entry, gone) }), nil
 	for _, entry := range entries {
-		roots = appendBlobs(roots, entry, false)
+		roots = AppendAll(roots, entry)
 	}
 	gone, _, err = k.retainWalk(ctx, roots, nil, nil) // what was once retained can be lost too
 	if err != nil {

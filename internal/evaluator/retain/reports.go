@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// No step reads a report, so a build retains its reports only as it ends.
+// A build retains reports with the outputs. But no step reads one, so it sees that they are whole only as it ends.
 // An entry's reports are its own while those are whole, and after that its last rerun's.
 // An unreproducible entry lapses instead.
 
@@ -27,22 +27,6 @@ func (k *Keeper) SecureReports(ctx context.Context) error {
 		}
 	}
 	return k.restartAtLoss(err)
-}
-
-// retainReportsAtFailure also has receipts checked for the reports of failed steps, which no fact carries.
-func (k *Keeper) retainReportsAtFailure(ctx context.Context) error {
-	if _, _, err := k.retainTrees(ctx, k.reportsOfFailures(), nil); err != nil {
-		return err
-	}
-	_, err := k.retainReports(ctx)
-	return err
-}
-
-func (k *Keeper) reportsOfFailures() (reports []content.Node) {
-	for _, failure := range k.graph.Failures() {
-		reports = append(reports, directories(failure.Reports)...)
-	}
-	return reports
 }
 
 func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, err error) {
@@ -79,9 +63,11 @@ func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, e
 	return unreported, err
 }
 
-// retainStandInLogs keeps the logs of reruns in place of the entries' own that are gone. Some entries may be nil.
-func (k *Keeper) retainStandInLogs(ctx context.Context, entries []*step.Entry, gone map[content.Ref]bool) error {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(e *step.Entry) bool { return e == nil || !gone[e.Log] })
+// retainStandIns keeps the logs and reports of reruns in place of entries' own that are gone. Some entries may be nil.
+func (k *Keeper) retainStandIns(ctx context.Context, entries []*step.Entry, gone map[content.Ref]bool) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e *step.Entry) bool {
+		return e == nil || !gone[e.Log] && !gone[e.Reports]
+	})
 	if len(entries) == 0 {
 		return nil
 	}
@@ -90,9 +76,12 @@ func (k *Keeper) retainStandInLogs(ctx context.Context, entries []*step.Entry, g
 		return err
 	}
 	var roots []content.Node
-	for _, standIn := range standIns {
-		if standIn.Log.Size > 0 {
-			roots = append(roots, content.File(standIn.Log, false))
+	for i, standIn := range standIns {
+		if gone[entries[i].Log] {
+			roots = appendSome(roots, content.File(standIn.Log, false))
+		}
+		if gone[entries[i].Reports] {
+			roots = appendSome(roots, content.Tree(standIn.Reports))
 		}
 	}
 	_, _, err = k.retainTrees(ctx, roots, nil)
@@ -130,12 +119,4 @@ func (k *Keeper) Choose(ctx context.Context, choices []Choice) ([]content.Ref, e
 		}
 	}
 	return chosen, nil
-}
-
-// directories leaves out one that is zero or empty.
-func directories(ref content.Ref) []content.Node {
-	if ref.Size == 0 {
-		return nil
-	}
-	return []content.Node{content.Tree(ref)}
 }

@@ -46,9 +46,10 @@ type Keeper struct {
 	loader    *load.Loader
 	world     World
 
-	sources  []content.Node  // the build's recipe, until it is retained
-	hits     []*graph.Result // not yet retained
-	recorded []*graph.Result // likewise, but recorded after the acceptance
+	sources  []content.Node         // the build's recipe, until it is retained
+	hits     []*graph.Result        // not yet retained
+	recorded []*graph.Result        // likewise, but recorded after the acceptance
+	failures map[*step.Failure]bool // that are retained
 	losses
 }
 
@@ -111,7 +112,7 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 	var roots []content.Node
 	for _, entry := range entries {
 		if entry != nil {
-			roots = appendBlobs(roots, entry, false)
+			roots = AppendAll(roots, entry)
 		}
 	}
 	gone, _, err = k.retainTrees(ctx, roots, nil)
@@ -124,7 +125,7 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 	} else if err != nil {
 		return nil, err
 	}
-	return gone, k.retainStandInLogs(ctx, entries, gone)
+	return gone, k.retainStandIns(ctx, entries, gone)
 }
 
 // Hits retains the entries from before the build. missing has just been looked for, which can take seconds while cache nodes are down.
@@ -143,13 +144,16 @@ func (k *Keeper) AtFailure(ctx context.Context) error {
 	ctx = k.Context(ctx)
 	err := k.retainAll(ctx)
 	if err == nil || errors.Is(err, ErrCollected) {
-		err = k.retainReportsAtFailure(ctx)
+		_, err = k.retainReports(ctx)
 	}
 	if _, failed := errors.AsType[*step.Failure](err); !failed {
 		return err
 	}
 	// That walk has the build's limits, and this one has none.
-	roots := slices.Concat(k.sources, k.reportsOfFailures())
+	roots := slices.Clone(k.sources)
+	for _, failure := range k.graph.Failures() {
+		roots = AppendFailure(roots, failure)
+	}
 	for entry := range k.graph.Recipes.Entries {
 		roots = AppendAll(roots, entry)
 	}
@@ -158,6 +162,9 @@ func (k *Keeper) AtFailure(ctx context.Context) error {
 }
 
 func (k *Keeper) retainAll(ctx context.Context) error {
+	if err := k.retainFailures(ctx); err != nil {
+		return err
+	}
 	k.collect()
 	results := slices.Concat(k.hits, k.recorded)
 	k.hits, k.recorded = nil, nil
@@ -166,6 +173,21 @@ func (k *Keeper) retainAll(ctx context.Context) error {
 		k.sources = nil
 	}
 	return err
+}
+
+// retainFailures takes no failure's blobs on trust, since no fact carries their receipts.
+func (k *Keeper) retainFailures(ctx context.Context) error {
+	var roots []content.Node
+	for _, failure := range k.graph.Failures() {
+		if !k.failures[failure] {
+			roots = AppendFailure(roots, failure)
+		}
+	}
+	if _, _, err := k.retainTrees(ctx, roots, nil); err != nil || len(roots) == 0 {
+		return err
+	}
+	k.failures = setOf(k.graph.Failures())
+	return nil
 }
 
 func (k *Keeper) restartAtLoss(err error) error {
@@ -220,8 +242,12 @@ func (k *Keeper) noteRetained(result *graph.Result) {
 func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []content.Node, missing []content.Ref) error {
 	roots := append(make([]content.Node, 0, len(sources)+len(results)), sources...)
 	for _, result := range results {
-		if result.Retained.Load() < k.retention.Period {
-			roots = appendBlobs(roots, &result.Entry, k.isFresh(result))
+		switch {
+		case result.Retained.Load() >= k.retention.Period:
+		case k.isFresh(result):
+			roots = appendUnvouched(roots, &result.Entry)
+		default:
+			roots = AppendAll(roots, &result.Entry)
 		}
 	}
 	gone, _, err := k.retainTrees(ctx, roots, missing)
@@ -233,7 +259,7 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 		for i, result := range results {
 			entries[i] = &result.Entry
 		}
-		err = k.retainStandInLogs(ctx, entries, gone)
+		err = k.retainStandIns(ctx, entries, gone)
 	}
 	if err != nil {
 		return err
@@ -251,26 +277,6 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 		}
 	}
 	return err
-}
-
-// AppendAll appends all that an entry refers to.
-func AppendAll(nodes []content.Node, entry *step.Entry) []content.Node {
-	return append(appendBlobs(nodes, entry, false), directories(entry.Reports)...)
-}
-
-// appendBlobs appends what an entry refers to, but for its reports.
-func appendBlobs(nodes []content.Node, entry *step.Entry, onlyTrees bool) []content.Node {
-	for _, output := range entry.Outputs {
-		if !onlyTrees || isTree(output.Kind) {
-			nodes = append(nodes, output.Node)
-		}
-	}
-	for _, ref := range [...]content.Ref{entry.Log, entry.Observed} {
-		if !onlyTrees && ref != (content.Ref{}) {
-			nodes = append(nodes, content.File(ref, false))
-		}
-	}
-	return nodes
 }
 
 // retainTrees returns the blobs that are gone with all that they are below, and then those alone.
@@ -320,10 +326,10 @@ func (k *Keeper) retainWalk(
 	return gone, missing, nil
 }
 
-func setOf(refs []content.Ref) map[content.Ref]bool {
-	set := make(map[content.Ref]bool, len(refs))
-	for _, ref := range refs {
-		set[ref] = true
+func setOf[T comparable](members []T) map[T]bool {
+	set := make(map[T]bool, len(members))
+	for _, member := range members {
+		set[member] = true
 	}
 	return set
 }

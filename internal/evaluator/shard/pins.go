@@ -224,7 +224,7 @@ func (r *renewal) survey(ctx context.Context, record *wire.Build) (_ *retain.Fou
 	sealed := content.Node{Ref: wire.ToRef(record.GetRequest().GetRecipe()), Kind: content.KindRecipe}
 	roots, failures := append(outputsOf(record), sealed, file(result.GetMatches())), wire.ToFailures(result)
 	for _, failure := range failures {
-		roots = append(roots, content.File(failure.Log, false), content.Tree(failure.Reports))
+		roots = retain.AppendFailure(roots, failure)
 	}
 	if !slices.ContainsFunc(failures, isConviction) {
 		ofSteps, err := r.follow(ctx, record)

@@ -71,3 +71,6 @@
 | [Pinned content in a late directory stayed on one disk](../late-directory-not-handed-over.md) | lost pins are renewed when a cache node starts |
 | [A failed build's pin was `lost` though nothing on its list was gone](../pin-lost-with-nothing-gone.md) | The build had passed a collected recipe from memory. It now starts again |
 | [The role `ci` charged its uploads to others, or to nobody](../ci-charges-others.md) | Only admins and nodes name a user. |
+| [A cancelled build lost its reports early](../reports-retained-too-late.md) | Reports and failures are retained with the outputs, before a build waits. |
+| [Stored content went two periods after a brief build](../stored-content-backdated.md) | What a client cannot upload again is never backdated. |
+| [A longer retention time forgot a brief build early](../new-retention-recorded-late.md) | A leader records a new setting at once. |
