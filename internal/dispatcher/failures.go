@@ -21,23 +21,32 @@ type lateFailure struct {
 
 // fail takes a failure that is the step's own. The attempt has left the task.
 func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
+	bd.countFailure(t, a, failure, false)
+}
+
+// countFailure makes a failed attempt of a run. One that is forgiven, since it may not be the step's own, fails no
+// build, but shows like any other.
+func (bd *board) countFailure(t *task, a *attempt, failure *step.Failure, forgiven bool) {
 	if t.heldFailure = nil; t.hasTwin() {
 		t.heldFailure = func() {
 			t.endRun(a.builder, nil)
-			bd.fail(t, a, failure)
+			bd.countFailure(t, a, failure, forgiven)
 		}
 		return
 	}
 	t.failed = max(t.failed, a.failedRuns+1) // the last leader may have counted it
 	failure.ID, failure.Builder, failure.FailedRuns = t.id, a.builder.Name, t.failed-1
 	t.noteFailedRun(failure)
-	if (bd.takeover.wantsPending || !bd.gave(a.name)) && !t.tentative {
+	if forgiven { // as after a hand-back, inherited builds get the counts and no failure
+		bd.takeover.noteHandBack(t, bd.now)
+	} else if (bd.takeover.wantsPending || !bd.gave(a.name)) && !t.tentative {
 		bd.takeover.noteFailure(t, failure, bd.now)
 	}
 	waiters := t.waiters()
-	again := slices.ContainsFunc(waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries() })
+	again := forgiven ||
+		slices.ContainsFunc(waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries() })
 	spent := slices.DeleteFunc(slices.Clone(waiters), func(w waiter) bool {
-		return w.build.dropped || again && t.failed-int(w.missed) <= w.retries()
+		return forgiven || w.build.dropped || again && t.failed-int(w.missed) <= w.retries()
 	})
 	bd.recordFailure(t.taskKey, failure, spent...)
 	if again || t.spec == nil {

@@ -57,7 +57,12 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
 	case report.GetKilled() && report.GetSmallDisk() == 0 && d.survivesKill(t, b, report.GetByLogAlone()):
-		d.retryIfIdle(t)
+		// The last number that a failed run can have is kept for the failure that counts.
+		if report.GetByLogAlone() && t.failed < step.MaxAttempts-1 {
+			d.countFailure(t, a, failure, true)
+		} else {
+			d.retryIfIdle(t)
+		}
 	default:
 		t.failedOn = append(slices.Clip(t.failedOn), b.Name)
 		d.fail(t, a, failure)

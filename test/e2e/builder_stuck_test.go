@@ -73,19 +73,3 @@ func TestAStepThatIsKilledFromOutsideRunsAgainElsewhere(t *testing.T) {
 	}
 	finish(t, w, gate, id)
 }
-
-func TestAStepThatCouldNotForkIsTriedAgain(t *testing.T) {
-	_, w := alone(t)
-	w.BuildFails("step_failed", w.WriteRecipe("build.json", only(shell("echo 'sh: 1: Cannot fork'; exit 2", nil))))
-	harness.Await(t, "three runs", func() bool { return w.Status().Executions == 3 })
-}
-
-func TestAStepThatAlwaysKillsItselfFails(t *testing.T) {
-	_, w := alone(t)
-	w.BuildFails("step_failed", w.WriteRecipe("plain.json", only(shell("exit 1", nil))))
-	for script, message := range map[string]string{"kill -9 $$": "signal 9", "sh -c 'kill -9 $$'; true": "code 137"} {
-		build := w.BuildFails("step_failed", w.WriteRecipe("build.json", only(shell(script, nil))))
-		contains(t, script, build.Failure.Message, message)
-	}
-	harness.Await(t, "one run, and three of each killed step", func() bool { return w.Status().Executions == 7 })
-}

@@ -138,8 +138,8 @@ func (a *Attempt) needsCopies(outcome error, output *log) bool {
 	if a.workspace != nil || a.stage.Lower == trees.Empty || outcome != nil && !failed {
 		return false
 	}
-	return a.stage.Refused() ||
-		failed && (output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
+	return a.stage.Refused() || failed && !a.executor.config.Guarded &&
+		(output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
 }
 
 // mayHaveLinked is false only by observation, since a link that was removed again leaves no sign.

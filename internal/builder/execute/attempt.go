@@ -380,7 +380,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	case a.exit.OutOfMemory && spec.HidesLimit:
 		return errHiddenLimit
 	}
-	verdict := judge(a.exit, output, found, e.sandbox.Limits())
+	verdict := judge(a.exit, output, found, e.sandbox.Limits(), e.config.Guarded)
 	if e.config.AnyImage {
 		return verdict
 	}

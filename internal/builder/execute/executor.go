@@ -31,12 +31,13 @@ import (
 // ErrImageChanged reports a step whose identity names another system than this builder can show it.
 var ErrImageChanged = image.ErrChanged
 
-// ErrKilled comes with a failure that earns another try: a signal ended the step, or it tells of a shortage. The
-// sandbox cannot tell whether that was the step's doing, or the kernel's, or a person's.
+// ErrKilled comes with a failure that earns another try: the builder saw a signal or a pause from outside the step, or
+// a kill for memory.
 var ErrKilled = errors.New("a process of the step was killed")
 
-// ErrUnconfirmed is ErrKilled where only the log tells of a shortage. That is too little to empty a builder for.
-var ErrUnconfirmed = fmt.Errorf("%w, or ran short, by its log", ErrKilled)
+// ErrUnconfirmed is ErrKilled where the builder cannot know, and only the step's exit or log tells. The step may well
+// have failed by itself, so that run shows as an attempt.
+var ErrUnconfirmed = fmt.Errorf("%w, or ran short, by its own account", ErrKilled)
 
 // A Config describes an Executor.
 type Config struct {

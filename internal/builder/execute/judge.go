@@ -36,9 +36,8 @@ func unlessHeldUp(verdict error, waited *waits.Tally) error {
 }
 
 // judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that
-// the builder starved.
-func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
-	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
+// the builder starved. A guarded builder sees all that comes from outside, so it never goes by how a step ends.
+func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits, guarded bool) error {
 	switch {
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
@@ -61,12 +60,19 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	switch {
 	case exit.Success():
 		return nil
-	case exit.Intruder != 0 || exit.Paused || exit.Ending != sandbox.TimedOut && wasKilled(exit, output): // each may be the machine's doing
+	case exit.Intruder != 0 || exit.Paused:
 		return errors.Join(ownFailure(exit, output), ErrKilled)
-	case exit.Ending != sandbox.TimedOut && (saysFull || couldNotFork(output)):
+	case exit.Ending == sandbox.TimedOut:
+	case found.Burst > 0 && couldNotFork(output), !guarded && blamesTheMachine(exit, output):
 		return errors.Join(ownFailure(exit, output), ErrUnconfirmed)
 	}
 	return ownFailure(exit, output)
+}
+
+// blamesTheMachine reports whether a step ended as it would after a signal from outside, or a shortage.
+func blamesTheMachine(exit sandbox.Exit, output *log) bool {
+	return wasKilled(exit, output) || couldNotFork(output) ||
+		output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
 }
 
 // wasKilled also knows how a shell and GCC tell of a child's death.

@@ -225,7 +225,7 @@ func TestAFrozenRunIsNeverTheStepsAlone(t *testing.T) {
 			exit,
 			&log{Buffer: new(steplog.Buffer)},
 			shortage.Findings{},
-			sandbox.Limits{},
+			sandbox.Limits{}, true,
 		); !errors.Is(
 			got,
 			want,

@@ -150,7 +150,7 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	} {
 		output := &log{Buffer: new(steplog.Buffer)}
 		_, _ = output.Write([]byte(c.log))
-		err, got := judge(c.exit, output, c.found, limits), fault
+		err, got := judge(c.exit, output, c.found, limits, false), fault
 		switch _, own := errors.AsType[*step.Failure](err); {
 		case err == nil:
 			got = sound
