@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/seams"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // hostID is the user and the group of guarded steps on the machine. Neither systemd nor useradd hands it out.
@@ -50,6 +51,9 @@ func canGuardOn(processor string) error {
 			lacks = append(lacks, fmt.Sprintf("FUSE (%v)", err))
 		} else {
 			release(device)
+		}
+		if err := waits.CheckClock(); err != nil {
+			lacks = append(lacks, fmt.Sprintf("the offsets of its time namespace (%v)", err))
 		}
 		if _, err := intruders.Open(); err != nil {
 			lacks = append(lacks, fmt.Sprintf("BPF, to count signals (%v)", err))

@@ -26,6 +26,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/localcache/trees"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 const (
@@ -210,11 +211,7 @@ func (w *Watcher) Doubt() *Doubt {
 	return w.doubt
 }
 
-func bootTime() time.Time {
-	var up unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // it cannot fail
-	return time.Now().Add(-time.Duration(up.Nano()))
-}
+func bootTime() time.Time { return time.Now().Add(-waits.Uptime()) }
 
 // keepReading reads all of a live system from time to time. A file that differs refutes it.
 func (w *Watcher) keepReading(ctx context.Context, options Options) {

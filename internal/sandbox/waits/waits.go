@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,16 +18,6 @@ const (
 	// recovery is how many seconds without a wait make up for one with. So a long run outlasts scattered short ones.
 	recovery = 8
 )
-
-// An Instant is a reading of the monotonic clock, which all processes of a builder share.
-type Instant = time.Duration
-
-// Now reads that clock.
-func Now() Instant {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has it
-	return Instant(now.Nano())
-}
 
 // A Span is the time of one wait.
 type Span struct{ From, To Instant }
