@@ -5,6 +5,7 @@ package download
 import (
 	"cmp"
 	"context"
+	"crypto/sha512"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
 	"github.com/quarrylabs/quarry/internal/mirror"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/version"
@@ -75,8 +77,17 @@ func refusef(format string, args ...any) error { return &refusal{reason: fmt.Spr
 
 var errTimeout = errors.New("the step's timeout passed")
 
-// Fetch returns the URL that gave the file. If none did, the error is a *step.Failure with the answer of each.
-func (c *Client) Fetch(ctx context.Context, request Request) (string, error) {
+// A Result is a fetch's output, as it was verified. What the disk holds later may differ.
+type Result struct {
+	From  string // the URL that gave it
+	Files Files
+}
+
+// Files are those of an output, as outputs.Known takes them.
+type Files = map[string]*outputs.Hasher
+
+// Fetch asks the URLs. If none gives the file, the error is a *step.Failure with the answer of each.
+func (c *Client) Fetch(ctx context.Context, request Request) (Result, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, errTimeout)
 	defer cancel()
 	answers := slices.Repeat([]*refusal{{reason: "not asked", mayPass: true}}, len(request.URLs))
@@ -85,8 +96,8 @@ func (c *Client) Fetch(ctx context.Context, request Request) (string, error) {
 			if !answers[i].mayPass || ctx.Err() != nil {
 				continue
 			}
-			if err := c.try(ctx, request, from); !errors.As(err, &answers[i]) {
-				return from, err
+			if files, err := c.try(ctx, request, from); !errors.As(err, &answers[i]) {
+				return Result{from, files}, err
 			}
 		}
 	}
@@ -98,9 +109,9 @@ func (c *Client) Fetch(ctx context.Context, request Request) (string, error) {
 	if cause := context.Cause(ctx); errors.Is(cause, errTimeout) {
 		failure.Name, failure.Message = step.Timeout, fmt.Sprintf("within %v, %s", request.Timeout, failure.Message)
 	} else if cause != nil {
-		return "", cause
+		return Result{}, cause
 	}
-	return "", failure
+	return Result{}, failure
 }
 
 // pause waits before a round, and reports whether that is worth making.
@@ -126,24 +137,50 @@ func pause(ctx context.Context, round int, answers []*refusal) bool {
 }
 
 // try asks one URL once.
-func (c *Client) try(ctx context.Context, request Request, from string) (err error) {
+func (c *Client) try(ctx context.Context, request Request, from string) (_ Files, err error) {
 	file, err := os.Create(filepath.Join(request.Dir, "download"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = cmp.Or(err, file.Close()) }()
+	hashed, long := outputs.NewHasher(), sha512.New()
+	to := io.MultiWriter(file, hashed)
+	if request.Integrity.Hash == step.SHA512 {
+		to = io.MultiWriter(to, long)
+	}
+	if err := c.get(ctx, request, from, to); err != nil {
+		return nil, err
+	}
+	output, digest := filepath.Join(request.Dir, step.FetchOutput), hashed.Ref().Digest
+	got := step.Integrity{Hash: request.Integrity.Hash, Sum: string(digest[:])}
+	switch got.Hash {
+	case step.GoModule:
+		files, err := unpackModule(file.Name(), output, request)
+		if err != nil {
+			err = cmp.Or(checkUnchanged(file.Name(), hashed), err)
+		}
+		return files, err
+	case step.SHA512:
+		got.Sum = string(long.Sum(nil))
+	}
+	if got != request.Integrity {
+		return nil, refusef("it gave %s", got)
+	}
+	return Files{"": hashed}, os.Rename(file.Name(), output)
+}
+
+// checkUnchanged keeps a server from being blamed for the builder's disk.
+func checkUnchanged(name string, arrived *outputs.Hasher) error {
+	file, err := os.Open(name)
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, file.Close()) }()
-	hash := newHash(request.Integrity.Hash)
-	if err := c.get(ctx, request, from, io.MultiWriter(file, hash)); err != nil {
+	defer file.Close()
+	kept := outputs.NewHasher()
+	if _, err := io.Copy(kept, file); err != nil || kept.Ref() == arrived.Ref() {
 		return err
 	}
-	output := filepath.Join(request.Dir, step.FetchOutput)
-	if request.Integrity.Hash == step.GoModule {
-		return unpackModule(file.Name(), output, request)
-	}
-	if got := (step.Integrity{Hash: request.Integrity.Hash, Sum: string(hash.Sum(nil))}); got != request.Integrity {
-		return refusef("it gave %s", got)
-	}
-	return os.Rename(file.Name(), output)
+	return errors.New("a download has changed on the builder's disk")
 }
 
 func (c *Client) get(ctx context.Context, request Request, from string, to io.Writer) error {

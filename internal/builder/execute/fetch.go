@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/download"
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
-	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/mirror"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -16,8 +15,7 @@ import (
 // fetch is run for a step that downloads a file. It needs no stage, and starts no process.
 func (a *Attempt) fetch(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
-	inputs, err := a.load(ctx, task)
-	if err != nil {
+	if _, err := a.load(ctx, task); err != nil {
 		return err
 	}
 	allowed, err := mirror.ParsePrefixes(task.FetchFrom)
@@ -29,21 +27,19 @@ func (a *Attempt) fetch(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	a.Timing.Stage, a.Started = a.lap(), time.Now()
 	call(a.hooks.Starting)
-	from, err := e.downloads.Fetch(ctx, download.Request{
+	fetched, err := e.downloads.Fetch(ctx, download.Request{
 		Fetch: command.Fetch, Allowed: allowed, Timeout: command.Timeout,
 		MaxBytes: e.sandbox.Limits().DiskBytes, Dir: a.fetchDir,
 	})
 	if a.Timing.Run = a.lap(); err != nil {
 		return err
 	}
-	a.result, err = outputs.Collect(ctx, outputs.Source{
-		Upper: a.fetchDir, Lower: trees.Empty, Inputs: inputs, MostHoles: e.sandbox.Limits().DiskBytes,
-		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Turns: e.turns, Sending: e.config.Sending,
-	}, command.Outputs)
+	source := outputs.Source{Upper: a.fetchDir, Trees: e.trees, Sending: e.config.Sending}
+	a.result, err = outputs.Known(source, step.FetchOutput, fetched.Files)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(output, "fetched", from)
+	fmt.Fprintln(output, "fetched", fetched.From)
 	a.addLog(output)
 	a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
 	call(a.hooks.Storing)

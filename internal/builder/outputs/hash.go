@@ -2,7 +2,6 @@ package outputs
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
@@ -17,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/localcache/blobs"
 	"github.com/quarrylabs/quarry/internal/localcache/trees"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -116,13 +114,6 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	turn := c.Turns.Take(ctx)
 	defer turn.End()
 	path := c.onDisk(p)
-	open := func() (io.ReadCloser, error) {
-		file, err := openFile(path)
-		if err != nil {
-			return nil, err
-		}
-		return countedFile{file, c.Sending}, nil
-	}
 	file, err := openFile(path)
 	if err != nil {
 		return err
@@ -145,7 +136,7 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	}
 	buffer := buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
-	sum, summer := sha256.New(), new(blobs.Summer)
+	hashed := NewHasher()
 	for left := info.Size(); left > 0; {
 		if err := turn.Yield(ctx); err != nil {
 			return err
@@ -154,13 +145,12 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 		if err != nil {
 			return fmt.Errorf("hash %s: %w", path, err)
 		}
-		sum.Write(buffer[:n])
-		_, _ = summer.Write(buffer[:n])
+		_, _ = hashed.Write(buffer[:n])
 		left -= int64(n)
 	}
-	p.sums = summer.Sums()
-	p.node = content.File(content.Ref{Digest: content.Digest(sum.Sum(nil)), Size: info.Size()}, info.Mode()&0o100 != 0)
-	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: open, Origin: p.path})
+	p.sums = hashed.summer.Sums()
+	p.node = content.File(hashed.Ref(), info.Mode()&0o100 != 0)
+	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: c.opener(path), Origin: p.path})
 	return nil
 }
 

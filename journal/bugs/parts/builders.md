@@ -101,3 +101,6 @@
 | [A signal for another process made a step run twice](../signal-after-the-end.md) | A signal after the step's end does not count. |
 | [Open: an unguarded builder can miss a wait that a step gave up quickly](../brief-time-limits.md) | |
 | [A failed step lost its log to a brief cut, and its reports to another user's flood](../failed-runs-stored-with-less-care.md) | Both are stored as outputs are. |
+| [A test that failed by itself got silent runs](../own-failures-repeated.md) | Only evidence from outside earns a run that is no attempt. |
+| [A fetch recorded other bytes than it verified](../fetch-records-rot.md) | The output is made of the digests from the verified stream. |
+| [Two clocks were compared in a time namespace](../two-clocks.md) | A builder's instants are the machine's. |
