@@ -171,7 +171,7 @@ func (as *assigner) leaseAs(
 		lease.Origin = &wire.Origin{Build: a.owner.id}
 	}
 	if t.spec.Command.Fetch() != nil {
-		lease.FetchFrom, a.fetches = as.config.FetchFrom(), t.spec.Command
+		lease.FetchFrom, lease.Origin.Urls = as.config.FetchFrom(), t.urls
 	}
 	if t.against != (step.ID{}) {
 		lease.Against = t.spec.Against[:]

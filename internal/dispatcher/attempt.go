@@ -10,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/message"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -43,10 +42,9 @@ func (ep *epoch) gave(name leaseName) bool {
 type attempt struct {
 	name       leaseName
 	key        taskKey
-	families   []content.Digest    // in which its result may be filed
-	failedRuns int                 // of its step, before it
-	origin     *wire.Origin        // of a rerun or an adopted attempt, as in its lease
-	fetches    step.EncodedCommand // its command, if it is a fetch that this cell has leased
+	families   []content.Digest // in which its result may be filed
+	failedRuns int              // of its step, before it
+	origin     *wire.Origin     // of a rerun or an adopted attempt, as in its lease
 
 	task    *task // nil once nobody waits for it
 	builder *builder

@@ -137,7 +137,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 		!slices.ContainsFunc(wd.Fleet.Staffed, mispaces) {
 		return
 	}
-	var long, fetches []*attempt
+	var long []*attempt
 	for _, b := range wd.Fleet.Roster() {
 		for a := range occupants(b) {
 			t := a.task
@@ -145,14 +145,12 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 				continue
 			}
 			if t.fetch != nil { // its time says nothing of its builder
-				fetches = append(fetches, a)
-			} else if wd.describe(t); wd.now-a.started > 2*t.usual+lateMargin {
+				continue
+			}
+			if wd.describe(t); wd.now-a.started > 2*t.usual+lateMargin {
 				long = append(long, a)
 			}
 		}
-	}
-	for _, a := range slices.SortedFunc(slices.Values(fetches), compareAttempts) {
-		wd.tryOtherURLs(a)
 	}
 	slices.SortFunc(long, compareAttempts)
 	wd.markWidespread(long)

@@ -31,6 +31,7 @@ type board struct {
 
 	borrowings borrowings
 	servers    map[server]*serverLine // at which fetches have places, or wait for one
+	patient    []*task                // the fetches whose patience with rivals has begun, and not ended
 	takeover   takeover
 	counts     counts
 }
@@ -105,7 +106,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		}
 		key := keyOf(want)
 		t := bd.tasks.get(key)
-		if t != nil && t.isWantedBy(b) {
+		if t != nil && t.isWantedBy(b) || slices.ContainsFunc(bd.tasks.rivals(key), b.wanted.has) {
 			continue
 		}
 		if failure := bd.refusal(b, want); failure != nil {
@@ -196,7 +197,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 		t.least, t.most, t.speculative = joiner.memory, joiner.memory, false
 	}
 	bd.require(t, min(t.least, joiner.memory), max(t.most, joiner.memory))
-	bd.noteFetch(t, b, want)
+	bd.noteFetch(t, b)
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
@@ -264,7 +265,9 @@ func (bd *board) setState(t *task, state taskState) {
 	}
 	t.countDemand(-1)
 	t.state = state
-	t.countDemand(1)
+	if t.countDemand(1); state == running && t.urls != 0 {
+		bd.holdRivals(t)
+	}
 }
 
 func (ep *epoch) countQueued(p *pool, change int) {
@@ -285,7 +288,7 @@ func count(condition bool) int {
 }
 
 func (bd *board) enqueue(t *task) {
-	if bd.holdsBack(t) {
+	if bd.holdsBackFetch(t) {
 		return
 	} else if !bd.settle(t) {
 		bd.park(t)
@@ -371,7 +374,7 @@ func (bd *board) forget(t *task) {
 		bd.abort(a)
 	}
 	if t.spec != nil {
-		if t.pool.Work.tasks--; !t.lent {
+		if t.pool.Work.tasks--; !t.lent && len(bd.tasks.rivals(t.taskKey)) == 0 {
 			bd.forgetCounts(t.id)
 		}
 	}

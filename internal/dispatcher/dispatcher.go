@@ -93,7 +93,7 @@ func New(config Config) *Dispatcher {
 	bd := &board{
 		epoch:  epoch{config: config, serial: config.Epoch.FirstSerial(), peers: newPeers(config)},
 		bySpec: map[*step.Task]*task{}, servers: map[server]*serverLine{}, counts: inheritCounts(config),
-		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
+		tasks: taskTable{others: map[taskKey]*task{}, fetches: map[taskKey][]*task{}}, builds: map[string]*build{},
 	}
 	bd.takeover.earlier, bd.takeover.failures = maps.Clone(bd.counts.of), map[taskKey]lateFailure{}
 	ls := &leaseKeeper{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
@@ -119,6 +119,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.commits.tick(d.now)
 	d.Fleet.Tick(elapsed)
 	everySecond := d.now/time.Second != (d.now-elapsed)/time.Second
+	d.releaseFetches()
 	d.watchRuns(everySecond)
 	d.tickPeers(everySecond)
 	for _, p := range d.Fleet.Pools {

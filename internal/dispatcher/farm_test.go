@@ -70,7 +70,7 @@ func (f *farm) elect() {
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: message.Epoch{Term: f.term}, LeaseKey: []byte("key"), Recorded: f.recorded,
-		Roster: f.seen, Broken: func(err error) { f.t.Error(err) },
+		FetchFrom: anyServer, Roster: f.seen, Broken: func(err error) { f.t.Error(err) },
 		Stops: f.stops, History: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
 	f.follower = new(history.Table)

@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Fetches of one integrity are one task, though each build may give other URLs. A success serves all of them.
-// A failure is only for those that gave the same URLs, and the task then runs again with those of another.
+// Fetches of one integrity are one step, but each list of URLs is a task of its own, with its own builds, place in line
+// and failure. Such tasks are rivals. Invariants:
+//   - A success ends all rivals, and answers their builds.
+//   - Once one starts, the others keep out of the line while any runs, but each for FetchPatience at most.
+//   - A build waits for one of them at most.
 
 // MaxFetchesPerServer bounds how many fetches of one priority a cell lets out to one server at once, by their first
 // URLs. Each priority has its own count, or batch fetches that wait for a slot would hold up urgent ones.
@@ -22,10 +26,10 @@ const FetchPatience = 5 * time.Second
 
 // fetching is the part of a task that only a fetch has.
 type fetching struct {
-	wants    map[*build]*step.Task // each build's own, with its URLs
-	priority wire.Priority         // the highest of those
-	server   server                // for which it waits, or at which it has a place
-	placed   bool                  // it has that place
+	priority wire.Priority // the highest that its builds have had
+	server   server        // for which it waits, or at which it has a place
+	placed   bool          // it has that place
+	patience time.Duration // when it ceases to wait for rivals; 0 until it has met one that runs
 }
 
 type server struct {
@@ -43,28 +47,86 @@ func fetchingOf(command step.EncodedCommand) *fetching {
 	if command.Fetch() == nil {
 		return nil
 	}
-	return &fetching{wants: map[*build]*step.Task{}}
+	return &fetching{priority: wire.Batch}
+}
+
+// urlsOf returns taskKey.urls.
+func urlsOf(command step.EncodedCommand) uint64 {
+	if command.Fetch() == nil {
+		return 0
+	}
+	digest := command.Digest()
+	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
 // noteFetch follows a want of t, which may be of any kind.
-func (bd *board) noteFetch(t *task, b *build, want step.Want) {
-	if t.fetch == nil {
-		return
-	}
-	if len(t.fetch.wants) == 0 || b.priority > t.fetch.priority {
+func (bd *board) noteFetch(t *task, b *build) {
+	if t.fetch != nil && b.priority > t.fetch.priority {
 		if t.fetch.priority = b.priority; t.state == held {
 			bd.setState(t, idle) // for another line
 		}
 	}
-	if t.fetch.wants[b] = want.Task; t.state == held && want.Command != t.spec.Command {
-		t.spec = want.Task // whose server may have no line
-		bd.setState(t, idle)
+}
+
+// awaitsRival reports whether a fetch must wait for one with other URLs.
+func (bd *board) awaitsRival(t *task) bool {
+	for _, rival := range bd.tasks.rivals(t.taskKey) {
+		if rival == t || rival.state != running || len(rival.attempts) == 0 {
+			continue
+		}
+		if t.fetch.patience == 0 {
+			t.fetch.patience, bd.patient = rival.attempts[0].started+FetchPatience, append(bd.patient, t)
+		}
+		return bd.now < t.fetch.patience
+	}
+	return false
+}
+
+// holdsBackFetch reports whether t is a fetch that may not stand in line yet, and then has it held.
+func (bd *board) holdsBackFetch(t *task) bool {
+	if t.fetch != nil && bd.awaitsRival(t) {
+		bd.setState(t, held)
+		return true
+	}
+	return t.fetch != nil && bd.awaitsServer(t)
+}
+
+// holdRivals takes a task that has begun to run.
+func (bd *board) holdRivals(t *task) {
+	for _, rival := range bd.tasks.rivals(t.taskKey) {
+		if rival.state.waiting() && rival.state != parked && bd.awaitsRival(rival) {
+			bd.setState(rival, held)
+		}
 	}
 }
 
-// holdsBack reports whether t is a fetch that must wait for a place at its server, and then puts it in line.
-func (bd *board) holdsBack(t *task) bool {
-	if t.fetch == nil || t.fetch.placed {
+// releaseFetches comes at each tick.
+func (bd *board) releaseFetches() {
+	patient := bd.patient
+	bd.patient = nil
+	for _, t := range patient {
+		if t.state == held && !bd.awaitsRival(t) {
+			bd.enqueue(t)
+		}
+		if t.state != ended && bd.now < t.fetch.patience {
+			bd.patient = append(bd.patient, t)
+		}
+	}
+}
+
+// concludeRivals gives an entry, and the run that made it, to the fetches of a step.
+func (bd *board) concludeRivals(key taskKey, entry *step.Entry, winner *task) {
+	for _, t := range slices.Clone(bd.tasks.rivals(key)) {
+		if winner != nil {
+			t.run = winner.run
+		}
+		bd.conclude(t, step.Answer{Entry: entry})
+	}
+}
+
+// awaitsServer reports whether a fetch must wait for a place at its server, and then puts it in line.
+func (bd *board) awaitsServer(t *task) bool {
+	if t.fetch.placed {
 		return false
 	}
 	at := server{priority: t.fetch.priority}
@@ -104,49 +166,10 @@ func (bd *board) leaveServer(t *task) {
 	}
 }
 
-// tryOtherURLs starts a second run beside a slow fetch, if a build that gave other URLs waits for it.
-func (wd *watchdog) tryOtherURLs(a *attempt) {
-	t := a.task
-	if len(t.attempts) > 1 || a.fetches == "" || wd.now-a.started < FetchPatience {
-		return
-	}
-	for _, w := range t.waiters() {
-		if want := t.fetch.wants[w.build]; !w.build.dropped && want.Command != a.fetches {
-			if free := slices.IndexFunc(t.pool.Free, t.startsOn); free >= 0 {
-				t.spec, t.backedUp = want, true
-				wd.slots.lease(t, w.build.shareIn(t.pool), t.pool.Free[free], false)
-			}
-			return
-		}
-	}
-}
-
-// whyHeld returns nil if none of b's fetches waits for a place.
-func (in *inspector) whyHeld(b *build) *wire.Wait {
-	if len(in.servers) == 0 {
-		return nil
-	} else if i := slices.IndexFunc(b.tasks, func(t *task) bool { return t.state == held }); i >= 0 {
-		return b.tasks[i].wait(wire.WaitPaced, "%d other fetches are asking its server", MaxFetchesPerServer)
-	}
-	return nil
-}
-
 // failFetch takes the failure of a fetch, with the digest of the command that was tried. Nothing keeps it for a build
 // that has yet to ask again after a failover: one more download harms nobody.
 func (bd *board) failFetch(t *task, a *attempt, tried []byte, failure *step.Failure) {
 	failure.Builder, failure.Fetch = a.builder.Name, wire.ToDigest(tried)
-	for _, w := range slices.Clone(t.waiters()) {
-		if w.build.dropped || t.state == ended {
-			continue
-		}
-		if t.fetch.wants[w.build].Command.Digest() == failure.Fetch {
-			bd.recordFailure(t.taskKey, failure, w)
-			bd.failOne(w.build, t, failure)
-		}
-	}
-	if next := t.topBuild(); next != nil && t.state != ended {
-		t.spec = t.fetch.wants[next]
-		bd.leaveServer(t)
-	}
-	bd.retryIfIdle(t)
+	bd.recordFailure(t.taskKey, failure, slices.DeleteFunc(slices.Clone(t.waiters()), func(w waiter) bool { return w.build.dropped })...)
+	bd.conclude(t, step.Answer{Failure: failure})
 }

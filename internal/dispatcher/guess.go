@@ -76,7 +76,11 @@ func (g *Guess) Want(wants []step.Want) {
 
 // listen reports whether the step has a task already, or may have an entry.
 func (g *Guess) listen(want step.Want) bool {
-	if t := g.speculator.tasks.get(taskKey{id: want.ID}); t != nil {
+	t := g.speculator.tasks.get(taskKey{id: want.ID})
+	if fetches := g.speculator.tasks.rivals(taskKey{id: want.ID}); len(fetches) > 0 {
+		t = fetches[0]
+	}
+	if t != nil {
 		t.guesses, g.tasks = append(t.guesses, g), append(g.tasks, t)
 		return true
 	}
@@ -163,7 +167,7 @@ func (sp *speculator) startGuessed(p *pool) {
 		line.Hold(0)
 		gs.started++
 		t := &task{
-			taskKey: taskKey{id: want.ID}, spec: want.Task, pool: p, need: needOf(want.Command), created: sp.now,
+			taskKey: taskKey{id: want.ID, urls: urlsOf(want.Command)}, spec: want.Task, pool: p, need: needOf(want.Command), created: sp.now,
 			remaining: want.Remaining, roams: step.Roams(want.Command, want.Inputs),
 			fetch: fetchingOf(want.Command), speculative: true,
 		}

@@ -16,7 +16,7 @@ const maxSpecs = 8
 // noteSpec follows a join.
 func (bd *board) noteSpec(t *task, spec *step.Task) {
 	// A step that only one build wants is not worth an entry.
-	if t.needed > 1 && !t.rerun && len(t.specs) < maxSpecs && !slices.Contains(t.specs, spec) {
+	if t.needed > 1 && !t.rerun && t.fetch == nil && len(t.specs) < maxSpecs && !slices.Contains(t.specs, spec) {
 		bd.bySpec[spec], t.specs = t, append(t.specs, spec)
 	}
 }

@@ -131,7 +131,7 @@ func (r *region) begin(c *regionCell) {
 	r.serial++
 	c.Dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: message.Epoch{Term: 1, Number: r.serial}, Cell: c.number, Routes: route.Even(len(r.cells)),
-		LeaseKey: []byte("key"), Broken: func(err error) { r.t.Error(err) },
+		LeaseKey: []byte("key"), FetchFrom: anyServer, Broken: func(err error) { r.t.Error(err) },
 		Images: r.images, Roster: r.roster, Stops: slices.Collect(maps.Values(c.stops)),
 		KeepsFailure: func(string, bool) bool { return false },
 		Recorded: func(ids []step.ID, _ uint64) (entries []*step.Entry, _ error) {

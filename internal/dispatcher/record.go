@@ -52,6 +52,7 @@ func (rc *recorder) Applied(fact *wire.Fact, entry *step.Entry) {
 			if t := rc.tasks.get(taskKey{id: entry.ID}); t != nil {
 				rc.conclude(t, step.Answer{Entry: entry})
 			}
+			rc.concludeRivals(taskKey{id: entry.ID}, entry, nil)
 		}
 		return
 	}
@@ -89,8 +90,12 @@ func (rc *recorder) Applied(fact *wire.Fact, entry *step.Entry) {
 	if first != nil {
 		rc.conclude(first, step.Answer{Entry: entry})
 	}
+	rc.concludeRivals(taskKey{id: entry.ID}, entry, t)
 	if t != nil && t.rerun {
-		rc.conclude(t, compare(entry, fact.GetStepSucceeded().GetEntry()))
+		answer := compare(entry, fact.GetStepSucceeded().GetEntry())
+		if rc.conclude(t, answer); answer.Entry != nil {
+			rc.concludeRivals(t.taskKey, entry, t)
+		}
 	}
 }
 

@@ -73,7 +73,7 @@ func (ls *leaseKeeper) restate(b *builder, lease *wire.Lease) {
 func (ls *leaseKeeper) adopt(b *builder, lease *wire.Lease) *attempt {
 	key := taskKey{
 		id: wire.ToDigest(lease.GetId()), rerun: lease.GetRerun(), against: wire.ToDigest(lease.GetAgainst()),
-		audit: lease.GetAudit(), tentative: lease.GetTentative(),
+		audit: lease.GetAudit(), tentative: lease.GetTentative(), urls: lease.GetOrigin().GetUrls(),
 	}
 	families := wire.ToDigests(lease.GetFamilies())
 	if !hmac.Equal(lease.GetToken(), ls.token(b.Name, key, families, routeOf(lease))) {

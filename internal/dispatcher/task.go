@@ -20,11 +20,12 @@ type taskKey struct {
 	against   step.ID // see step.Task
 	audit     bool
 	tentative bool
-	lent      bool // it stands in line for a loan to another cell
+	lent      bool   // it stands in line for a loan to another cell
+	urls      uint64 // a hash of them, for a fetch; otherwise 0
 }
 
 func keyOf(want step.Want) taskKey {
-	return taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
+	return taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative, urls: urlsOf(want.Command)}
 }
 
 type taskState uint8
@@ -35,7 +36,7 @@ const (
 	parked                    // waits for a builder that could run it at all
 	reserved                  // waits for one builder to free enough slots
 	asking                    // waits for room on a builder of another cell
-	held                      // waits for fewer fetches to ask its server
+	held                      // may not stand in line yet: see fetches.go
 	running                   // has an attempt that is not aborted
 	ended
 )

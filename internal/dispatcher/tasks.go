@@ -1,12 +1,17 @@
 package dispatcher
 
-import "github.com/quarrylabs/quarry/internal/step"
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
 
 // A taskTable holds tasks by their keys. A new leader fills it with millions, nearly all of them first runs.
 type taskTable struct {
-	first  step.Table[*task]
-	others map[taskKey]*task
-	serial uint64 // of the latest
+	first   step.Table[*task]
+	others  map[taskKey]*task
+	fetches map[taskKey][]*task // by their keys without the URLs, oldest first
+	serial  uint64              // of the latest
 }
 
 // Identity implements step.Identified.
@@ -30,6 +35,9 @@ func (tt *taskTable) put(t *task) {
 	} else {
 		tt.others[t.taskKey] = t
 	}
+	if key := t.withoutURLs(); t.urls != 0 {
+		tt.fetches[key] = append(tt.fetches[key], t)
+	}
 }
 
 func (tt *taskTable) remove(key taskKey) {
@@ -38,4 +46,20 @@ func (tt *taskTable) remove(key taskKey) {
 	} else {
 		delete(tt.others, key)
 	}
+	if key.urls == 0 {
+		return
+	}
+	if left := slices.DeleteFunc(tt.rivals(key), func(t *task) bool { return t.urls == key.urls }); len(left) > 0 {
+		tt.fetches[key.withoutURLs()] = left
+	} else {
+		delete(tt.fetches, key.withoutURLs())
+	}
 }
+
+func (k taskKey) withoutURLs() taskKey {
+	k.urls = 0
+	return k
+}
+
+// rivals returns the fetches that have a key but for their URLs.
+func (tt *taskTable) rivals(key taskKey) []*task { return tt.fetches[key.withoutURLs()] }

@@ -182,6 +182,23 @@ func (in *inspector) Obstacles(buildID string) (waits []*wire.Wait) {
 	return waits
 }
 
+// whyHeld returns nil if none of b's steps is kept out of the line.
+func (in *inspector) whyHeld(b *build) *wire.Wait {
+	if len(in.servers)+len(in.patient) == 0 {
+		return nil
+	}
+	at := slices.IndexFunc(b.tasks, func(t *task) bool { return t.state == held })
+	if at < 0 {
+		return nil
+	}
+	switch t := b.tasks[at]; {
+	case in.now < t.fetch.patience:
+		return t.wait(wire.WaitPaced, "the same file is being fetched from other URLs, which get %s", FetchPatience)
+	default:
+		return t.wait(wire.WaitPaced, "%d other fetches are asking its server", MaxFetchesPerServer)
+	}
+}
+
 func (t *task) wait(reason, format string, args ...any) *wire.Wait {
 	return &wire.Wait{
 		Reason: reason, Message: fmt.Appendf(nil, format, args...),
