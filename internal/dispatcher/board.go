@@ -29,11 +29,12 @@ type board struct {
 	toAnswer     []*build          // that have answers for the next Flush
 	restartedAny bool              // some build has started again on another image; until then none has delays
 
-	borrowings borrowings
-	servers    map[server]*serverLine // at which fetches have places, or wait for one
-	patient    []*task                // the fetches whose patience with rivals has begun, and not ended
-	takeover   takeover
-	counts     counts
+	borrowings   borrowings
+	servers      map[server]*serverLine // at which fetches have places, or wait for one
+	patient      []*task                // the fetches whose patience with rivals has begun, and not ended
+	unstoppables unstoppables
+	takeover     takeover
+	counts       counts
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -183,6 +184,7 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.roams, t.need, t.fetch = step.Roams(want.Command, want.Inputs), needOf(want.Command), fetchingOf(want.Command)
 		t.pool.Work.tasks++
 		bd.takeover.handOver(t, bd.resumes(b) || t.isUnderWay())
+		bd.noteStops(t)
 	}
 	bd.addWaiter(t, b, want)
 	bd.noteSpec(t, want.Task)
@@ -288,7 +290,10 @@ func count(condition bool) int {
 }
 
 func (bd *board) enqueue(t *task) {
-	if bd.holdsBackFetch(t) {
+	if t.awaitsAdmission() {
+		bd.setState(t, held)
+		return
+	} else if bd.holdsBackFetch(t) {
 		return
 	} else if !bd.settle(t) {
 		bd.park(t)
@@ -368,6 +373,7 @@ func (bd *board) end(t *task) {
 func (bd *board) forget(t *task) {
 	bd.setState(t, ended)
 	bd.leaveServer(t)
+	bd.unstoppables.due = bd.unstoppables.due || t.unstoppable != nil
 	bd.tasks.remove(t.taskKey)
 	bd.forgetSpecs(t)
 	for _, a := range slices.Clone(t.attempts) {

@@ -120,6 +120,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.Fleet.Tick(elapsed)
 	everySecond := d.now/time.Second != (d.now-elapsed)/time.Second
 	d.releaseFetches()
+	d.reviewUnstoppables(everySecond)
 	d.watchRuns(everySecond)
 	d.tickPeers(everySecond)
 	for _, p := range d.Fleet.Pools {

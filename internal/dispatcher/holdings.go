@@ -54,7 +54,7 @@ func (p *peer) holdingsOf(of *pool) message.PoolHoldings {
 
 // tellHoldings comes once a second.
 func (bd *board) tellHoldings() {
-	all := &message.Holdings{}
+	all := &message.Holdings{Unstoppable: bd.unstoppables.told}
 	for _, p := range bd.Fleet.Staffed {
 		told := message.PoolHoldings{Platform: p.Platform.Name, Image: p.Image, Hungry: len(p.Work.hungry) > 0}
 		h := holdingsIn(p)

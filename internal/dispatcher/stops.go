@@ -23,6 +23,10 @@ func (pr *preemptor) stop(a *attempt) {
 	}
 	if !t.isGuessed() {
 		pr.noteCounts(t, 1)
+		pr.noteStops(t)
+		for _, rival := range pr.tasks.rivals(t.taskKey) {
+			pr.noteStops(rival)
+		}
 		pr.totals.stops++
 		a.stopping, pr.counts.unrecorded[pr.proposeCounts(t.id)] = true, a
 	}

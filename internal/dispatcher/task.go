@@ -36,7 +36,7 @@ const (
 	parked                    // waits for a builder that could run it at all
 	reserved                  // waits for one builder to free enough slots
 	asking                    // waits for room on a builder of another cell
-	held                      // may not stand in line yet: see fetches.go
+	held                      // may not stand in line yet: see fetches.go and unstoppable.go
 	running                   // has an attempt that is not aborted
 	ended
 )
@@ -82,13 +82,14 @@ type task struct {
 	historyKey history.Key
 	usual      time.Duration // that the same step took in earlier commits, or 0
 
-	speculative bool       // it was started for a guess, and no build has wanted it since
-	guesses     []*Guess   // that will hear how it ends
-	backedUp    bool       // it has had its one backup
-	heldFailure func()     // takes the failure of one of its two runs, once the other has ended
-	borrowing   *borrowing // its search for room in another cell, or nil
-	loan        *loan      // for which it stands, if it is lent
-	awaited     *builder   // for whose slot it was set aside, since that one has its inputs
+	speculative bool         // it was started for a guess, and no build has wanted it since
+	guesses     []*Guess     // that will hear how it ends
+	backedUp    bool         // it has had its one backup
+	heldFailure func()       // takes the failure of one of its two runs, once the other has ended
+	borrowing   *borrowing   // its search for room in another cell, or nil
+	loan        *loan        // for which it stands, if it is lent
+	unstoppable *unstoppable // nil until its step has had all its stops
+	awaited     *builder     // for whose slot it was set aside, since that one has its inputs
 
 	// These count the runs that came to nothing.
 	failedOn      []string         // the builder of each failed run

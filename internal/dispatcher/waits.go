@@ -184,7 +184,7 @@ func (in *inspector) Obstacles(buildID string) (waits []*wire.Wait) {
 
 // whyHeld returns nil if none of b's steps is kept out of the line.
 func (in *inspector) whyHeld(b *build) *wire.Wait {
-	if len(in.servers)+len(in.patient) == 0 {
+	if len(in.servers)+len(in.patient)+len(in.unstoppables.all) == 0 {
 		return nil
 	}
 	at := slices.IndexFunc(b.tasks, func(t *task) bool { return t.state == held })
@@ -192,6 +192,8 @@ func (in *inspector) whyHeld(b *build) *wire.Wait {
 		return nil
 	}
 	switch t := b.tasks[at]; {
+	case t.awaitsAdmission():
+		return t.wait(wire.WaitPaced, "it cannot be stopped again to make room, and such steps of one user get half of the slots at most")
 	case in.now < t.fetch.patience:
 		return t.wait(wire.WaitPaced, "the same file is being fetched from other URLs, which get %s", FetchPatience)
 	default:

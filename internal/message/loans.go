@@ -58,7 +58,18 @@ type LateRun struct {
 }
 
 // Holdings say who has a cell's slots, so that fair shares can be judged for the whole farm.
-type Holdings struct{ Pools []PoolHoldings }
+type Holdings struct {
+	Pools       []PoolHoldings
+	Unstoppable []UnstoppableHolding
+}
+
+// An UnstoppableHolding has the slots of one user's steps that have had all their stops, and whose home is this cell.
+type UnstoppableHolding struct {
+	Platform          string
+	Image             content.Digest
+	User              string
+	Admitted, Waiting int
+}
 
 // PoolHoldings are those of one pool.
 type PoolHoldings struct {

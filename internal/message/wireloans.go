@@ -34,7 +34,9 @@ func (l *Loans) Wire() *wire.CellLoans {
 		encoded.Offers = &wire.CellOffers{Pools: each(l.Offers.Pools, fromOffer)}
 	}
 	if l.Holdings != nil {
-		encoded.Holdings = &wire.CellHoldings{Pools: each(l.Holdings.Pools, fromHoldings)}
+		encoded.Holdings = &wire.CellHoldings{
+			Pools: each(l.Holdings.Pools, fromHoldings), Unstoppable: each(l.Holdings.Unstoppable, fromUnstoppable),
+		}
 	}
 	if late := l.Lateness; late != nil {
 		encoded.Lateness = &wire.CellLateness{Runs: each(late.Runs, fromLateRun), Overrun: late.Overrun.Microseconds()}
@@ -70,8 +72,8 @@ func ToLoans(l *wire.CellLoans) *Loans {
 	if l.GetOffers() != nil {
 		loans.Offers = &Offers{Pools: each(l.GetOffers().GetPools(), toOffer)}
 	}
-	if l.GetHoldings() != nil {
-		loans.Holdings = &Holdings{Pools: each(l.GetHoldings().GetPools(), toHoldings)}
+	if h := l.GetHoldings(); h != nil {
+		loans.Holdings = &Holdings{Pools: each(h.GetPools(), toHoldings), Unstoppable: each(h.GetUnstoppable(), toUnstoppable)}
 	}
 	if late := l.GetLateness(); late != nil {
 		loans.Lateness = &Lateness{Runs: each(late.GetRuns(), toLateRun), Overrun: wire.Micros(late.GetOverrun())}
@@ -104,6 +106,20 @@ func toHoldings(p *wire.PoolHoldings) PoolHoldings {
 		Users: each(p.GetUsers(), func(h *wire.UserHolding) Holding {
 			return Holding{User: string(h.GetUser()), Slots: int(h.GetSlots())}
 		}),
+	}
+}
+
+func fromUnstoppable(h UnstoppableHolding) *wire.UnstoppableHolding {
+	return &wire.UnstoppableHolding{
+		Platform: []byte(h.Platform), Image: h.Image[:], User: []byte(h.User),
+		Admitted: int64(h.Admitted), Waiting: int64(h.Waiting),
+	}
+}
+
+func toUnstoppable(h *wire.UnstoppableHolding) UnstoppableHolding {
+	return UnstoppableHolding{
+		Platform: string(h.GetPlatform()), Image: wire.ToDigest(h.GetImage()), User: string(h.GetUser()),
+		Admitted: int(h.GetAdmitted()), Waiting: int(h.GetWaiting()),
 	}
 }
 
