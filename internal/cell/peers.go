@@ -29,6 +29,13 @@ func (c *Cell) HearPeer(p *Peer, loans *message.Loans) {
 	}
 }
 
+// Undeliverable takes a message that a stream could not carry for its content. The stream must then end.
+func (c *Cell) Undeliverable(p *Peer, loans *message.Loans, cause error) {
+	if c.peers[p.number] == p {
+		c.dispatcher.Undeliverable(p.number, loans, cause)
+	}
+}
+
 // DisconnectPeer says that a stream has ended.
 func (c *Cell) DisconnectPeer(p *Peer) {
 	if c.peers[p.number] == p {

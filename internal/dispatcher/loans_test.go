@@ -35,10 +35,11 @@ type region struct {
 
 	stops       bool // are expected, so a builder may hear of a lease just before it hears whose slot that takes
 	runTime     time.Duration
-	fails       func(name string, run int) bool // or nil
-	takes       func(name string) time.Duration // in place of runTime, or nil
-	smallMemory *hand                           // on which every step runs out of memory, or nil
-	smallDisk   *hand                           // on which no step fits, or nil
+	fails       func(name string, run int) bool                           // or nil
+	takes       func(name string) time.Duration                           // in place of runTime, or nil
+	carries     func(from *regionCell, to int, loans *message.Loans) bool // or nil if streams carry all
+	smallMemory *hand                                                     // on which every step runs out of memory, or nil
+	smallDisk   *hand                                                     // on which no step fits, or nil
 	starts      map[string]int
 	startsOn    []string // "step on builder", in order
 }
@@ -314,6 +315,9 @@ func (r *region) flush(c *regionCell) {
 		}
 	}
 	for _, to := range effects.Loans {
+		if r.carries != nil && !r.carries(c, to.Cell, to.Loans) {
+			continue
+		}
 		r.between[[2]int{c.number, to.Cell}].send(func() { r.cells[to.Cell].HearPeer(c.number, to.Loans) })
 	}
 	for _, fact := range effects.Facts {

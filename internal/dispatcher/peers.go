@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/message"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A step may run on the builder of another cell than its own. borrow.go is the side of the home cell, and spare.go says
@@ -83,6 +84,28 @@ func (d *Dispatcher) DisconnectPeer(cell int) {
 	d.loseHome(p)
 	p.connected, p.called, p.outbox = false, false, nil
 	p.holdings, p.sentHoldings, p.late = nil, nil, lateRuns{}
+}
+
+// Undeliverable takes a message that the present stream to a cell could not carry, and that no other could. The steps
+// that it asks room for, or leases, fail, since they would be in the next stream's messages too.
+func (d *Dispatcher) Undeliverable(cell int, loans *message.Loans, cause error) {
+	p := d.peer(cell)
+	var tasks []*task
+	for _, request := range loans.Requests {
+		tasks = append(tasks, p.requests[toLeaseName(request.Name)])
+	}
+	for _, to := range loans.ToBuilders {
+		for _, lease := range to.Message.GetLeases() {
+			if a := p.attempt(message.OnBuilder{Name: lease.GetName(), Builder: to.Builder}); a != nil {
+				tasks = append(tasks, a.task)
+			}
+		}
+	}
+	for _, t := range tasks {
+		if t != nil && t.state != ended {
+			d.conclude(t, step.Answer{Failure: step.Fail(step.LimitExceeded, "the step cannot be sent to cell %d: %v", cell+1, cause)})
+		}
+	}
 }
 
 // HearPeer takes the next message of the present stream to another cell.
@@ -182,7 +205,9 @@ func (d *Dispatcher) flushPeers() {
 		d.flushLender(p)
 		d.flushHome(p, offers)
 		if p.outbox != nil && p.connected {
-			d.effects.Loans = append(d.effects.Loans, PeerMessage{p.number, p.outbox})
+			for _, part := range p.outbox.Parts() {
+				d.effects.Loans = append(d.effects.Loans, PeerMessage{p.number, part})
+			}
 		}
 		p.outbox = nil
 	}

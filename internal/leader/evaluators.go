@@ -57,6 +57,7 @@ type Evaluator struct {
 	relapses    int            // how often it has lost builds in this probation, up to maxRelapses
 	lost        []shard.Handle // the builds that were taken from it on its last stream
 	deaths      [][]shard.Mark // the builds that were at work in each of its last crashes, as it told
+	stepsBytes  int64          // see shard.Load; as it last told
 	*connection                // nil between streams
 }
 
@@ -172,6 +173,7 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 	if report.Load.Orders > e.load.Orders || report.Load.Orders >= e.targetOrders {
 		e.gainedOrders = l.now
 	}
+	e.stepsBytes = report.Load.StepsBytes
 	if e.load, e.heard = report.Load, l.now; !e.greeted {
 		e.greeted, e.caughtUp, e.reached = true, l.now, l.now
 		l.hearDeaths(e, report.Deaths)

@@ -181,7 +181,8 @@ type peer struct {
 	lag       uint64 // of its ledger, in facts
 	deaf      bool
 	hungUp    bool
-	dead      int // cache nodes that it does not reach
+	memory    int64 // for waiting steps
+	dead      int   // cache nodes that it does not reach
 }
 
 func (h *term) connect(name string, holding ...shard.Handle) *peer {
@@ -224,7 +225,7 @@ func (p *peer) Send(orders *shard.Orders) {
 func (p *peer) report(report shard.Report) {
 	report.Load = shard.Load{
 		Applied: p.term.ledger.Position().Facts - p.lag, Orders: uint64(len(p.orders)),
-		Processors: processors, DeadCaches: p.dead,
+		Processors: processors, DeadCaches: p.dead, StepsBytes: p.memory,
 	}
 	p.owner.HearShard(&report)
 }

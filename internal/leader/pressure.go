@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader/admission"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 const (
@@ -20,7 +21,7 @@ func (l *Leader) pressure(s *submission) admission.Pressure {
 	backlog := l.queues().Backlog(s.user(), s.accepted.GetRequest().GetPriority())
 	pressure := admission.Pressure{
 		NoRoom: l.config.Caches.Refuses(s.user()), LedgerWait: l.host.Backlog(),
-		Memory:        max(l.least(func(e *Evaluator) float64 { return e.load.Memory }), float64(backlog.Steps)*bytesPerStep/float64(l.config.StepsBytes)),
+		Memory:        max(l.least(func(e *Evaluator) float64 { return e.load.Memory }), float64(backlog.Steps)*bytesPerStep/float64(l.stepsBytes())),
 		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain, Turn: backlog.Turn,
 		PerTurn: backlog.PerTurn,
 	}
@@ -58,9 +59,21 @@ func (l *Leader) least(measure func(*Evaluator) float64) (least float64) {
 	return least
 }
 
+// stepsBytes returns the memory for steps that wait. They lie in the cells, all may fall into one, and any scheduler may
+// come to host that. So the smallest decides, even while it is away, until it is removed.
+func (l *Leader) stepsBytes() int64 {
+	least := l.config.StepsBytes
+	for _, e := range l.evaluators {
+		if 0 < e.stepsBytes && e.stepsBytes < least && l.config.Caches.members().Find(trust.RoleScheduler, e.name) != nil {
+			least = e.stepsBytes
+		}
+	}
+	return least
+}
+
 // allow tells an evaluator of its part of the memory for steps that wait.
 func (l *Leader) allow(e *Evaluator) {
-	if allowance := l.config.StepsBytes / int64(len(l.evaluators)); allowance != e.allowance {
+	if allowance := l.stepsBytes() / int64(len(l.evaluators)); allowance != e.allowance {
 		e.allowance, e.outbox().Allowance = allowance, allowance
 	}
 }

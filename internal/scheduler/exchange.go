@@ -2,8 +2,10 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -69,16 +71,24 @@ type pieceStream interface {
 	Recv() (*wire.Piece, error)
 }
 
+// An unencodable is an item that has met a wire.ErrContent.
+type unencodable[T any] struct {
+	item T
+	err  error
+}
+
 // exchange sends what comes into outbox, and passes on what arrives, until the stream fails or is silent, or ctx ends.
-// The caller must then end the stream, since neither Recv nor Send heeds ctx.
+// The caller must then end the stream, since neither Recv nor Send heeds ctx. The result is nil, unless an item is why
+// the stream has failed.
 func exchange[Out any, Encoded proto.Message, In any, Pointer interface {
 	*In
 	proto.Message
-}](ctx context.Context, stream pieceStream, outbox *mailbox[Out], encode func(Out) Encoded, hear func(Pointer)) {
+}](ctx context.Context, stream pieceStream, outbox *mailbox[Out], encode func(Out) Encoded, hear func(Pointer)) *unencodable[Out] {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	silence := time.AfterFunc(exchangeSilence, hangUp)
 	defer silence.Stop()
+	var refused atomic.Pointer[unencodable[Out]]
 	go func() {
 		defer hangUp()
 		var err error
@@ -90,7 +100,9 @@ func exchange[Out any, Encoded proto.Message, In any, Pointer interface {
 				due, err = beat.After(exchangeHeartbeat), stream.Send(&wire.Piece{Last: true})
 			case <-outbox.ready:
 				for items := outbox.take(); len(items) > 0 && err == nil; items = items[1:] {
-					err = wire.SendInPieces(stream, encode(items[0]))
+					if err = wire.SendInPieces(stream, encode(items[0])); errors.Is(err, wire.ErrContent) {
+						refused.Store(&unencodable[Out]{items[0], err})
+					}
 				}
 			}
 		}
@@ -108,4 +120,5 @@ func exchange[Out any, Encoded proto.Message, In any, Pointer interface {
 		}
 	}()
 	<-ctx.Done()
+	return refused.Load()
 }

@@ -92,8 +92,11 @@ func callCell(
 	if err != nil || wire.SendInPieces(call, hello) != nil {
 		return
 	}
-	var encoder message.Encoder // if a Send fails, so does the next Recv
-	go outbox.drain(ctx, func(requests *message.Requests) error { return wire.SendInPieces(call, encoder.Encode(requests)) })
+	go func() {
+		defer hangUp()
+		var encoder message.Encoder
+		outbox.drain(ctx, func(requests *message.Requests) error { return wire.SendInPieces(call, encoder.Encode(requests)) })
+	}()
 	for {
 		encoded := new(wire.CellAnswers)
 		if wire.ReceivePieces(call, encoded, func() {}) != nil {

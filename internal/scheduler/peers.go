@@ -147,5 +147,8 @@ func (c *cellHost) lend(ctx context.Context, number int, stream pieceStream) {
 	outbox := newMailbox[*message.Loans]()
 	end := &peerEnd{host: c, number: number, send: outbox.put}
 	end.open(ctx)
-	exchange(ctx, stream, outbox, (*message.Loans).Wire, func(loans *wire.CellLoans) { end.hear(message.ToLoans(loans)) })
+	hear := func(loans *wire.CellLoans) { end.hear(message.ToLoans(loans)) }
+	if refused := exchange(ctx, stream, outbox, (*message.Loans).Wire, hear); refused != nil {
+		c.post(func() { c.Undeliverable(end.peer, refused.item, refused.err) })
+	}
 }

@@ -82,7 +82,12 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		defer hangUp()
 		b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error {
 			s.counters.toBuilders.Inc()
-			return wire.SendInPieces(stream, message)
+			for _, part := range message.Parts() {
+				if err := wire.SendInPieces(stream, part); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}()
 	// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.

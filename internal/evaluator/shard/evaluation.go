@@ -221,7 +221,7 @@ func (w *world) Expect(upcoming []step.Upcoming) {
 	defer s.mu.Unlock()
 	if b.evaluation == w.e && b.session == s.session {
 		for _, hint := range upcoming {
-			if b.hintsBytes += (&step.Task{Name: hint.Name, Command: hint.Command, Inputs: hint.Inputs}).Weight(); b.hintsBytes <= s.config.BuildsBytes/extrasDivisor {
+			if b.hintsBytes += (&step.Task{Name: hint.Name, Command: hint.Command, Inputs: hint.Inputs}).Weight(); b.hintsBytes <= s.extrasBytes() {
 				b.upcoming = append(b.upcoming, hint)
 			}
 		}

@@ -48,7 +48,7 @@ type Orders struct {
 	Verified uint64
 	// Taken counts the wants in the Reports that the cells have dealt with since the owner last said so.
 	Taken int
-	// Allowance, unless it is 0, is how much of the leader's memory the Shard's wants may take from now on.
+	// Allowance, unless it is 0, is how much of the cells' memory the Shard's wants may take from now on.
 	Allowance int64
 	// Accused, in all Orders, is the build that has just had its turn in a trial, or 0.
 	Accused Mark
@@ -96,6 +96,7 @@ type Load struct {
 	Stalled    int     // see Status
 	Memory     float64 // the part of its budget that it could not free
 	DeadCaches int     // cache nodes that do not answer it
+	StepsBytes int64   // the memory that its scheduler has for waiting steps, should it host cells; 0 from protocol 10
 	// CellWait is how long the slowest cell has kept the owner waiting for a reply.
 	// CellSilence is for how much of that some cell has sent it nothing at all.
 	CellWait, CellSilence time.Duration

@@ -99,7 +99,7 @@ type Shard struct {
 
 // New returns a Shard that has no build.
 func New(config Config, host Host) *Shard {
-	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors}}
+	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors, StepsBytes: config.BuildsBytes}}
 	s.memory.tasks, s.memory.allowance = map[*step.Task]*heldTask{}, config.BuildsBytes
 	s.memory.groups = map[*step.Group]*heldGroup{}
 	s.reset()

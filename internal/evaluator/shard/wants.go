@@ -7,8 +7,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// This file bounds the memory that wants take, here and on the leader. Texts that tasks share here, such as the
-// target of a link, are copied for each on the way to the leader and to a builder. So they count for each.
+// This file bounds the memory that wants take, here and in the cells. Texts that tasks share here, such as the
+// target of a link, are copied for each on the way to a cell and to a builder. So they count for each.
 
 const (
 	// MaxTaskBytes bounds the texts of one step: its name, its command, and its inputs' paths and link targets.
@@ -191,9 +191,14 @@ func (s *Shard) takeWants(b *build) (wants []step.Want, bytes int64) {
 	return slices.Clip(wants), bytes
 }
 
-// affordable returns those of a build's audits that the leader has room for.
+// extrasBytes returns what one build's hints may take, here and in the cells, and also its audits.
+func (s *Shard) extrasBytes() int64 {
+	return min(s.config.BuildsBytes, s.memory.allowance) / extrasDivisor
+}
+
+// affordable returns those of a build's audits that the cells have room for.
 func (s *Shard) affordable(audits []step.Audit) (kept []step.Audit) {
-	room := s.config.BuildsBytes / extrasDivisor
+	room := s.extrasBytes()
 	for _, audit := range audits {
 		if bytes := audit.Weight(); bytes <= min(room, MaxTaskBytes) {
 			kept, room = append(kept, audit), room-bytes

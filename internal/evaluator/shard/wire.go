@@ -68,7 +68,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 		Load: &wire.EvaluatorLoad{
 			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
-			CellWait: load.CellWait.Microseconds(), CellSilence: load.CellSilence.Microseconds(),
+			CellWait: load.CellWait.Microseconds(), CellSilence: load.CellSilence.Microseconds(), StepsBytes: load.StepsBytes,
 		},
 	}
 	for _, marks := range report.Deaths {
@@ -121,7 +121,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
 		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
 		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
-		CellWait: wire.Micros(load.GetCellWait()), CellSilence: wire.Micros(load.GetCellSilence()),
+		CellWait: wire.Micros(load.GetCellWait()), CellSilence: wire.Micros(load.GetCellSilence()), StepsBytes: load.GetStepsBytes(),
 	}}
 	report.Receipts, report.Stamped = wire.ToReceipts(message.GetReceipts()), wire.ToReceipts(message.GetStamped())
 	for _, death := range message.GetDeaths() {
