@@ -20,7 +20,7 @@ The search runs once a second, and only in a pool with a line. It walks the runn
 
 **With several cells.** At first each cell judged by its own slots. A build with one hung step in each of three cells was then beyond a share in none. Now the cells tell each other their holdings once a second, and which builds are starved. Since that news is late, cells take turns at a user's first stop, and none takes more than the user's share of its own slots. A step whose cell has nothing to stop asks the cell that has most.
 
-**A limit.** Once every step of the hung build has been stopped twice, nothing more can be taken from it.
+**A limit.** Once every step of the hung build has been stopped twice, nothing more can be taken from it. So such steps [get only half of the slots](bugs/unstoppable-steps-keep-the-farm.md).
 
 ## Builds in turn
 

@@ -120,7 +120,6 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.Fleet.Tick(elapsed)
 	everySecond := d.now/time.Second != (d.now-elapsed)/time.Second
 	d.releaseFetches()
-	d.reviewUnstoppables(everySecond)
 	d.watchRuns(everySecond)
 	d.tickPeers(everySecond)
 	for _, p := range d.Fleet.Pools {
@@ -136,6 +135,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		p.Work.guesses.tick()
 	}
 	if everySecond {
+		d.reviewUnstoppables()
 		d.tellHoldings()
 		d.reviewRetries()
 	}
@@ -145,6 +145,9 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 
 // Flush hands out free slots, and returns all effects since the last call.
 func (d *Dispatcher) Flush() Effects {
+	if d.unstoppables.due {
+		d.reviewUnstoppables()
+	}
 	if d.knowsTheFarm() {
 		d.Fleet.PublishImages()
 		for _, p := range d.Fleet.Staffed {

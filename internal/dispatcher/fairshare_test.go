@@ -116,16 +116,16 @@ func TestAStepIsStoppedForFairSharesOnlyTwice(t *testing.T) {
 	f := newFarm(t)
 	f.addBuilder("b", 2)
 	f.submitAt(wire.Normal, "hog", series("h", 2)...)
-	for i, want := range []string{"[a:1 h:1]", "[a:1 h:1]", "[a:1 h:1]", "[a:1 h:1]", "[h:2]"} {
+	for i := range 6 {
 		name := fmt.Sprint("a", i)
 		f.submitAt(wire.Normal, name, wants(name)...)
 		f.pass(32 * time.Second)
-		if f.wantHeld(want); i < 4 {
-			f.succeedAt(name)
-			f.DropBuild(name)
-			f.pass(2 * time.Second)
-		}
+		f.wantHeld("[a:1 h:1]")
+		f.succeedAt(name)
+		f.DropBuild(name)
+		f.pass(2 * time.Second)
 	}
+	f.wantStarted("h0", "h1", "a0", "h1", "a1", "h1", "a2", "h0", "a3", "a4", "a5")
 }
 
 func TestAStarvedWideStepGetsItsSlotsTogether(t *testing.T) {

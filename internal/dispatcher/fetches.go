@@ -68,18 +68,23 @@ func (bd *board) noteFetch(t *task, b *build) {
 	}
 }
 
+// runningRival returns a run of t's step with other URLs, or nil.
+func (bd *board) runningRival(t *task) *attempt {
+	for _, rival := range bd.tasks.rivals(t.taskKey) {
+		if rival != t && len(rival.attempts) > 0 {
+			return rival.attempts[0]
+		}
+	}
+	return nil
+}
+
 // awaitsRival reports whether a fetch must wait for one with other URLs.
 func (bd *board) awaitsRival(t *task) bool {
-	for _, rival := range bd.tasks.rivals(t.taskKey) {
-		if rival == t || rival.state != running || len(rival.attempts) == 0 {
-			continue
-		}
-		if t.fetch.patience == 0 {
-			t.fetch.patience, bd.patient = rival.attempts[0].started+FetchPatience, append(bd.patient, t)
-		}
-		return bd.now < t.fetch.patience
+	rival := bd.runningRival(t)
+	if rival != nil && t.fetch.patience == 0 {
+		t.fetch.patience, bd.patient = rival.started+FetchPatience, append(bd.patient, t)
 	}
-	return false
+	return rival != nil && bd.now < t.fetch.patience
 }
 
 // holdsBackFetch reports whether t is a fetch that may not stand in line yet, and then has it held.

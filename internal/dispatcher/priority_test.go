@@ -201,7 +201,10 @@ func TestStepsThatCannotBeStoppedAgainLeaveHalfOfABusyPool(t *testing.T) {
 		f.pass(5 * time.Second)
 	}
 	f.pass(6 * time.Second)
-	f.wantCount("batch steps after a lull", b.count("batch"), 20)
+	f.wantCount("batch steps after a lull", b.count("batch"), 10)
+	f.Want("b", series("fresh", 20))
+	f.flush()
+	f.wantCount("batch steps that can still be stopped", b.count("fresh"), 10)
 }
 
 func TestASharedStepHasTheHighestPriorityOfItsBuilds(t *testing.T) {

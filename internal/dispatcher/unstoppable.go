@@ -101,10 +101,10 @@ func (al *allowances) allows(t *task, user string) bool {
 	return taken == 0 || 2*(taken+al.weigh(t)) <= t.pool.FarmSlots()-others
 }
 
-// reviewUnstoppables admits those for which there is room. It comes at each tick.
-func (bd *board) reviewUnstoppables(everySecond bool) {
+// reviewUnstoppables admits those for which there is room. It comes once a second, and when it is due.
+func (bd *board) reviewUnstoppables() {
 	us := &bd.unstoppables
-	if !us.due && (!everySecond || len(us.all) == 0) {
+	if len(us.all) == 0 {
 		return
 	}
 	us.due, us.all = false, slices.DeleteFunc(us.all, func(u *unstoppable) bool { return u.task.state == ended })

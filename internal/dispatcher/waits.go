@@ -191,11 +191,12 @@ func (in *inspector) whyHeld(b *build) *wire.Wait {
 	if at < 0 {
 		return nil
 	}
-	switch t := b.tasks[at]; {
+	t := b.tasks[at]
+	switch rival := in.runningRival(t); {
 	case t.awaitsAdmission():
 		return t.wait(wire.WaitPaced, "it cannot be stopped again to make room, and such steps of one user get half of the slots at most")
-	case in.now < t.fetch.patience:
-		return t.wait(wire.WaitPaced, "the same file is being fetched from other URLs, which get %s", FetchPatience)
+	case rival != nil && in.now < t.fetch.patience:
+		return t.wait(wire.WaitPaced, "%s is fetching the same file from other URLs, which get %s", rival.builder.Name, FetchPatience)
 	default:
 		return t.wait(wire.WaitPaced, "%d other fetches are asking its server", MaxFetchesPerServer)
 	}
