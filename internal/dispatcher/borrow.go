@@ -105,7 +105,7 @@ func (ep *epoch) hasUntriedElsewhere(t *task) bool {
 
 // retryElsewhere has t ask for a builder on which it has yet to be tried, if only other cells have such.
 func (bd *board) retryElsewhere(t *task) bool {
-	if t.lent || t.isUntroubled() || t.state != running || t.hasUntried() || !bd.hasUntriedElsewhere(t) {
+	if t.lent || t.isUntroubled() || t.awaitsAdmission() || t.hasUntried() || !bd.hasUntriedElsewhere(t) {
 		return false
 	}
 	bd.ask(t, message.ForRetry)

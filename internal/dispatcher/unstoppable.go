@@ -157,7 +157,7 @@ func (bd *board) admit(u *unstoppable, al *allowances) {
 			break
 		}
 	}
-	if u.admitted {
+	if u.admitted && !bd.retryElsewhere(u.task) {
 		bd.enqueue(u.task)
 	}
 }

@@ -86,3 +86,8 @@
 | [A build waited for ever, once another build's guess had ended](../guess-ends-under-an-heir.md) | No task ends while a build waits for it. |
 | [After a move or an election, each want searched all waiters of its step](../restating-for-good.md) | A build's wants are a set. |
 | [Two `cluster cells` commands undid each other](../two-orders-undo-each-other.md) | A repeated request is no new order. |
+| [A fetch waited for another user's slow URL](../fetch-behind-other-urls.md) | Each list of URLs is a task of its own. |
+| [Hung steps that had been stopped twice kept every slot](../unstoppable-steps-keep-the-farm.md) | One user's such steps get half of the slots. |
+| [A step that cannot be stopped again can keep out a wide one](../unstoppable-beside-wide-steps.md) | open |
+| [Loans of over 1 GiB never arrived](../large-loans-never-arrive.md) | They go in parts. |
+| [Waiting steps killed a small host of cells](../small-host-of-cells.md) | The smallest scheduler sets their memory. |
