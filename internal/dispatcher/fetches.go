@@ -175,6 +175,7 @@ func (bd *board) leaveServer(t *task) {
 // that has yet to ask again after a failover: one more download harms nobody.
 func (bd *board) failFetch(t *task, a *attempt, tried []byte, failure *step.Failure) {
 	failure.Builder, failure.Fetch = a.builder.Name, wire.ToDigest(tried)
-	bd.recordFailure(t.taskKey, failure, slices.DeleteFunc(slices.Clone(t.waiters()), func(w waiter) bool { return w.build.dropped })...)
+	waiters := slices.DeleteFunc(slices.Clone(t.waiters()), func(w waiter) bool { return w.build.dropped })
+	bd.recordFailure(t.taskKey, failure, waiters...)
 	bd.conclude(t, step.Answer{Failure: failure})
 }

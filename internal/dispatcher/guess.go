@@ -167,7 +167,8 @@ func (sp *speculator) startGuessed(p *pool) {
 		line.Hold(0)
 		gs.started++
 		t := &task{
-			taskKey: taskKey{id: want.ID, urls: urlsOf(want.Command)}, spec: want.Task, pool: p, need: needOf(want.Command), created: sp.now,
+			taskKey: taskKey{id: want.ID, urls: urlsOf(want.Command)}, spec: want.Task, pool: p,
+			need: needOf(want.Command), created: sp.now,
 			remaining: want.Remaining, roams: step.Roams(want.Command, want.Inputs),
 			fetch: fetchingOf(want.Command), speculative: true,
 		}

@@ -103,7 +103,8 @@ func (d *Dispatcher) Undeliverable(cell int, loans *message.Loans, cause error) 
 	}
 	for _, t := range tasks {
 		if t != nil && t.state != ended {
-			d.conclude(t, step.Answer{Failure: step.Fail(step.LimitExceeded, "the step cannot be sent to cell %d: %v", cell+1, cause)})
+			failure := step.Fail(step.LimitExceeded, "the step cannot be sent to cell %d: %v", cell+1, cause)
+			d.conclude(t, step.Answer{Failure: failure})
 		}
 	}
 }

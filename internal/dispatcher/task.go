@@ -25,7 +25,9 @@ type taskKey struct {
 }
 
 func keyOf(want step.Want) taskKey {
-	return taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative, urls: urlsOf(want.Command)}
+	return taskKey{
+		id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative, urls: urlsOf(want.Command),
+	}
 }
 
 type taskState uint8

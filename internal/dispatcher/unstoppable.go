@@ -12,7 +12,7 @@ import (
 
 // A step that has had all its stops keeps its slots until it ends, and it may hang. So it is held out of the line until
 // it is admitted, and then counts against a user's allowance until it ends, on whichever cell's builder it runs.
-//   - A user's allowance is half of the pool's slots in the whole farm, less half of what other users have had admitted.
+//   - A user's allowance is half of the slots that other users' admitted steps leave of the pool, in the whole farm.
 //   - A user who has none admitted gets one, whatever its size. So nobody's hung steps hold back another's.
 //   - Cells tell each other what they have admitted, and what waits. A step waits until that news has gone round, and
 //     then comes after those of the cells with lower numbers. So two cells do not both give out one allowance.
@@ -131,7 +131,8 @@ func (bd *board) reviewUnstoppables() {
 		al.count(u)
 	}
 	us.told = slices.SortedFunc(maps.Values(al.own), func(a, b message.UnstoppableHolding) int {
-		return cmp.Or(cmp.Compare(a.Platform, b.Platform), slices.Compare(a.Image[:], b.Image[:]), cmp.Compare(a.User, b.User))
+		return cmp.Or(cmp.Compare(a.Platform, b.Platform), slices.Compare(a.Image[:], b.Image[:]),
+			cmp.Compare(a.User, b.User))
 	})
 }
 

@@ -63,7 +63,8 @@ func (f *farm) stoppedTwice(wants ...step.Want) []step.Want {
 
 func TestUnstoppableStepsHoldUpNeitherOtherUsersNorTheRestOfTheirBuild(t *testing.T) {
 	f := newFarm(t)
-	hog, glutton, ada := f.stoppedTwice(series("h", 16)...), f.stoppedTwice(series("g", 16)...), f.stoppedTwice(wide("a", 1))
+	hog, glutton := f.stoppedTwice(series("h", 16)...), f.stoppedTwice(series("g", 16)...)
+	ada := f.stoppedTwice(wide("a", 1))
 	f.elect()
 	f.addBuilder("b", 16)
 	f.submitAt(wire.Normal, "hog", hog...)
@@ -119,7 +120,9 @@ func TestCellsDoNotBothAdmitAUsersFirstUnstoppableStep(t *testing.T) {
 		var hung []step.Want
 		for i, c := range r.cells {
 			want := r.homed(wide(fmt.Sprint("hung", i), 1), c)
-			c.stops["hung"] = &wire.StepStopped{Id: want.ID[:], Times: dispatcher.MaxPreemptions, Route: uint64(route.Of(want.Command))}
+			c.stops["hung"] = &wire.StepStopped{
+				Id: want.ID[:], Times: dispatcher.MaxPreemptions, Route: uint64(route.Of(want.Command)),
+			}
 			hung = append(hung, want)
 			r.begin(c)
 		}

@@ -194,9 +194,11 @@ func (in *inspector) whyHeld(b *build) *wire.Wait {
 	t := b.tasks[at]
 	switch rival := in.runningRival(t); {
 	case t.awaitsAdmission():
-		return t.wait(wire.WaitPaced, "it cannot be stopped again to make room, and such steps of one user get half of the slots at most")
+		return t.wait(wire.WaitPaced,
+			"it cannot be stopped again to make room, and such steps of one user get half of the slots at most")
 	case rival != nil && in.now < t.fetch.patience:
-		return t.wait(wire.WaitPaced, "%s is fetching the same file from other URLs, which get %s", rival.builder.Name, FetchPatience)
+		return t.wait(wire.WaitPaced, "%s is fetching the same file from other URLs, which get %s",
+			rival.builder.Name, FetchPatience)
 	default:
 		return t.wait(wire.WaitPaced, "%d other fetches are asking its server", MaxFetchesPerServer)
 	}

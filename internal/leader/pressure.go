@@ -59,8 +59,8 @@ func (l *Leader) least(measure func(*Evaluator) float64) (least float64) {
 	return least
 }
 
-// stepsBytes returns the memory for steps that wait. They lie in the cells, all may fall into one, and any scheduler may
-// come to host that. So the smallest decides, even while it is away, until it is removed.
+// stepsBytes returns the memory for steps that wait. They lie in the cells, all may fall into one, and any
+// scheduler may come to host that. So the smallest decides, even while it is away, until it is removed.
 func (l *Leader) stepsBytes() int64 {
 	least := l.config.StepsBytes
 	for _, e := range l.evaluators {

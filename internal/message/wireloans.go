@@ -73,7 +73,9 @@ func ToLoans(l *wire.CellLoans) *Loans {
 		loans.Offers = &Offers{Pools: each(l.GetOffers().GetPools(), toOffer)}
 	}
 	if h := l.GetHoldings(); h != nil {
-		loans.Holdings = &Holdings{Pools: each(h.GetPools(), toHoldings), Unstoppable: each(h.GetUnstoppable(), toUnstoppable)}
+		loans.Holdings = &Holdings{
+			Pools: each(h.GetPools(), toHoldings), Unstoppable: each(h.GetUnstoppable(), toUnstoppable),
+		}
 	}
 	if late := l.GetLateness(); late != nil {
 		loans.Lateness = &Lateness{Runs: each(late.GetRuns(), toLateRun), Overrun: wire.Micros(late.GetOverrun())}

@@ -83,7 +83,9 @@ type unencodable[T any] struct {
 func exchange[Out any, Encoded proto.Message, In any, Pointer interface {
 	*In
 	proto.Message
-}](ctx context.Context, stream pieceStream, outbox *mailbox[Out], encode func(Out) Encoded, hear func(Pointer)) *unencodable[Out] {
+}](
+	ctx context.Context, stream pieceStream, outbox *mailbox[Out], encode func(Out) Encoded, hear func(Pointer),
+) *unencodable[Out] {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	silence := time.AfterFunc(exchangeSilence, hangUp)

@@ -8,7 +8,9 @@ import (
 )
 
 func TestLargeLeasesGoInPartsThatAddUpToTheMessage(t *testing.T) {
-	whole := &LeaderMessage{Acknowledgements: []*Acknowledgement{{}}, Aborts: []*LeaseName{{Serial: 1}}, CacheInDoubt: true}
+	whole := &LeaderMessage{
+		Acknowledgements: []*Acknowledgement{{}}, Aborts: []*LeaseName{{Serial: 1}}, CacheInDoubt: true,
+	}
 	for _, size := range []int{2 * PartBytes, 1, 2, PartBytes * 2 / 3, PartBytes * 2 / 3} {
 		whole.Leases = append(whole.Leases, &Lease{Command: make([]byte, size)})
 	}

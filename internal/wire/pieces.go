@@ -23,7 +23,7 @@ const (
 // ErrContent is the error of a message that no stream can carry, so that another try is of no use.
 var ErrContent = errors.New("a message between nodes cannot be encoded")
 
-// SendInPieces sends a message of any size that ReceivePieces takes. It logs an ErrContent, and sends nothing of that message.
+// SendInPieces sends a message of any size that ReceivePieces takes. On an ErrContent it logs, and sends nothing.
 func SendInPieces(stream interface{ Send(*Piece) error }, message proto.Message) error {
 	data, err := proto.Marshal(message)
 	if err == nil && len(data) > maxJoinedBytes {

@@ -121,7 +121,8 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
 		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
 		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
-		CellWait: wire.Micros(load.GetCellWait()), CellSilence: wire.Micros(load.GetCellSilence()), StepsBytes: load.GetStepsBytes(),
+		CellWait: wire.Micros(load.GetCellWait()), CellSilence: wire.Micros(load.GetCellSilence()),
+		StepsBytes: load.GetStepsBytes(),
 	}}
 	report.Receipts, report.Stamped = wire.ToReceipts(message.GetReceipts()), wire.ToReceipts(message.GetStamped())
 	for _, death := range message.GetDeaths() {
