@@ -169,16 +169,23 @@ func unary[Request, Response any](
 	call func(context.Context, *Request, ...grpc.CallOption) (*Response, error),
 	request *Request,
 ) (*Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(rpc.ExpectLine(ctx))
 	defer cancel()
 	return unlessStalled(ctx, cancel, func() (*Response, error) { return call(ctx, request) })
 }
 
 // unlessStalled returns what receive does. It aborts that once it has waited for Patience, and no bytes of an answer have come for as long.
+// A call that waits its turn at the leader is never aborted.
 func unlessStalled[Message any](ctx context.Context, abort context.CancelFunc, receive func() (*Message, error)) (*Message, error) {
 	received, stalled := make(chan struct{}), make(chan bool, 1)
 	watchdog := time.AfterFunc(Patience, func() {
-		for lull := rpc.Lull(ctx); lull < Patience; lull = rpc.Lull(ctx) {
+		silence := func() time.Duration {
+			if rpc.InLine(ctx) {
+				return 0
+			}
+			return rpc.Lull(ctx)
+		}
+		for lull := silence(); lull < Patience; lull = silence() {
 			select {
 			case <-time.After(Patience - lull):
 			case <-received:

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -204,7 +205,7 @@ func drain[Request, Message any](
 	request *Request,
 	visit func(*Message) error,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(rpc.ExpectLine(ctx))
 	defer cancel()
 	stream, err := open(ctx, request)
 	for err == nil {

@@ -60,13 +60,20 @@ type caller struct {
 	metadata repb.RequestMetadata
 }
 
+func readMetadata(ctx context.Context, into *repb.RequestMetadata) error {
+	for _, header := range metadata.ValueFromIncomingContext(ctx, metadataHeader) {
+		if err := proto.Unmarshal([]byte(header), into); err != nil {
+			return invalid("the RequestMetadata header: %v", err)
+		}
+	}
+	return nil
+}
+
 // identify finds a call's invocation. A call that names none goes by the present images.
 func (g *gateway) identify(ctx context.Context) (*caller, error) {
 	c := &caller{user: trust.IdentityOf(callerOf(ctx)).Name}
-	for _, header := range metadata.ValueFromIncomingContext(ctx, metadataHeader) {
-		if err := proto.Unmarshal([]byte(header), &c.metadata); err != nil {
-			return nil, invalid("the RequestMetadata header: %v", err)
-		}
+	if err := readMetadata(ctx, &c.metadata); err != nil {
+		return nil, err
 	}
 	id, now := c.metadata.GetToolInvocationId(), time.Since(g.invocations.born)
 	c.key = content.Sum([]byte(c.user + "\n" + id))

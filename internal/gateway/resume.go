@@ -43,6 +43,7 @@ type upload struct {
 type try struct {
 	*upload
 	complete *receiver // its own, once all has come
+	told     bool      // a client has heard how far it came
 }
 
 // take begins an upload at the offset 0, and otherwise goes on with the one of that name.
@@ -60,8 +61,10 @@ func (all *uploads) take(
 	u := all.find(name)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if have := u.size(ctx); offset < 0 || offset > have {
-		return nil, invalid("write_offset is %d, and must be from 0 to %d", offset, have)
+	if offset < 0 || offset > r.Size {
+		return nil, invalid("write_offset is %d, and the blob has %d bytes", offset, r.Size)
+	} else if have := u.size(ctx); offset > have { // another gateway may have told it so, or this one before it forgot
+		return nil, status.Errorf(codes.Aborted, "write_offset is %d, but this gateway has %d bytes of the upload", offset, have)
 	}
 	u.receiver.resume(offset)
 	return u.next(), nil
@@ -84,11 +87,18 @@ func (all *uploads) find(name uploadName) (u *upload) {
 	return u
 }
 
-// committed returns the offset from which an upload can go on.
-func (all *uploads) committed(ctx context.Context, name uploadName) int64 {
+// committed returns the offset from which an upload can go on. With once, the client writes after each question. If it
+// asks again instead, that write has gone to another gateway, and the next may too. So it is told to start again.
+func (all *uploads) committed(ctx context.Context, name uploadName, once bool) int64 {
 	u := all.find(name)
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.latest != nil && once {
+		if u.latest.told {
+			return 0
+		}
+		u.latest.told = true
+	}
 	return u.size(ctx)
 }
 

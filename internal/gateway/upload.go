@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/genproto/googleapis/bytestream"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -120,6 +121,12 @@ func (g *gateway) QueryWriteStatus(
 		return &bytestream.QueryWriteStatusResponse{CommittedSize: r.sizeIfPresent(), Complete: true}, nil
 	}
 	name := uploadName{content.TermsOf(forCaller(ctx)).User, request.GetResourceName()}
-	// Bazel takes the whole size for the end, whatever else the answer says.
-	return &bytestream.QueryWriteStatusResponse{CommittedSize: min(g.uploads.committed(ctx, name), r.Size-1)}, nil
+	var asker repb.RequestMetadata
+	if err := readMetadata(ctx, &asker); err != nil {
+		return nil, err
+	}
+	// Bazel takes its connections in turn, so behind a balancer it can ask one gateway and write to another every time.
+	// And it takes the whole size for the end, whatever else the answer says.
+	committed := g.uploads.committed(ctx, name, asker.GetToolDetails().GetToolName() == "bazel")
+	return &bytestream.QueryWriteStatusResponse{CommittedSize: min(committed, r.Size-1)}, nil
 }

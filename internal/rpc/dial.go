@@ -70,7 +70,11 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 		return nil, err
 	}
 	demandVersionCheck(config, peer)
-	return grpc.NewClient("passthrough:///"+peer.Name, append(vetting(credential),
+	options := vetting(credential)
+	if peer.Role == trust.RoleScheduler && credential.Identity().Role.IsUser() { // only users ask questions
+		options = append(options, HeedLines())
+	}
+	return grpc.NewClient("passthrough:///"+peer.Name, append(options,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 			defer cancel()

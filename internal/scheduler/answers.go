@@ -2,15 +2,20 @@ package scheduler
 
 import (
 	"context"
+	"io"
 	"iter"
+	"math"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/content/spool"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file bounds the answers whose size a user decides.
+// This file bounds the answers whose size a user decides. An answer holds memory only while it is made. It then waits for
+// its reader on disk, so that a slow one holds up nobody.
 
 const (
 	// answersDivisor is the memory for the answers about whole builds, as a divisor of the heap.
@@ -19,29 +24,85 @@ const (
 	bytesPerAnsweredStep = 1 << 10
 	// maxAnswers is how many such answers may be under way, however few steps they have: names may be long.
 	maxAnswers = 16
+	// maxSpooledBytes is the disk for answers that wait for their readers.
+	maxSpooledBytes = 2 << 30
 
 	linesPerBatch = 1024
 	bytesPerBatch = 1 << 20
 )
 
 // answerRoom has questions wait until their answers fit in memory. One that never would goes alone.
+// Those about builds of one batch have places of their own.
 type answerRoom struct {
-	bytes int64
-	taken *semaphore.Weighted
+	bytes                 int64
+	taken, small, spooled *semaphore.Weighted
 }
 
 func newAnswerRoom(heap int64) answerRoom {
-	return answerRoom{heap / answersDivisor, semaphore.NewWeighted(heap / answersDivisor)}
+	return answerRoom{
+		heap / answersDivisor, semaphore.NewWeighted(heap / answersDivisor),
+		semaphore.NewWeighted(maxAnswers), semaphore.NewWeighted(maxSpooledBytes),
+	}
 }
 
-// reserve holds room until call ends. That must be the context of the call itself, which outlasts the encoding of its answer.
-func (r answerRoom) reserve(ctx, call context.Context, progress *wire.Progress) error {
-	bytes := min(max(progress.GetTotal()*bytesPerAnsweredStep, r.bytes/maxAnswers), r.bytes)
-	err := r.taken.Acquire(ctx, bytes)
-	if err == nil {
-		context.AfterFunc(call, func() { r.taken.Release(bytes) })
+// reserve holds room until release is called, or call ends. That must be the context of the call itself, which outlasts
+// the encoding of its answer.
+func (r answerRoom) reserve(ctx, call context.Context, progress *wire.Progress) (release func(), err error) {
+	room, weight := r.taken, min(max(progress.GetTotal()*bytesPerAnsweredStep, r.bytes/maxAnswers), r.bytes)
+	if progress.GetTotal() <= linesPerBatch {
+		room, weight = r.small, 1
 	}
-	return err
+	if err := queue(ctx, room, weight); err != nil {
+		return nil, err
+	}
+	release = sync.OnceFunc(func() { room.Release(weight) })
+	context.AfterFunc(call, release)
+	return release, nil
+}
+
+// sendSpooled has compose make a list within its room, and then sends that from a file in dir.
+// A list that finds the disk's bound reached keeps its room, so that the next ones wait.
+func (r answerRoom) sendSpooled(
+	ctx context.Context, stream wire.Scheduler_StepsServer, dir string, progress *wire.Progress,
+	compose func(add func(*wire.StepsBatch) error) error,
+) error {
+	release, err := r.reserve(ctx, stream.Context(), progress)
+	if err != nil {
+		return err
+	}
+	file := spool.New(dir, math.MaxInt64)
+	defer file.Close()
+	var sizes []int
+	err = compose(func(batch *wire.StepsBatch) error {
+		data, err := proto.Marshal(batch)
+		if sizes = append(sizes, len(data)); err == nil {
+			_, err = file.Write(data)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if r.spooled.TryAcquire(file.Size()) {
+		defer r.spooled.Release(file.Size())
+		release()
+	}
+	reader, err := file.Blob().Open()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for _, size := range sizes {
+		batch, data := new(wire.StepsBatch), make([]byte, size)
+		if _, err := io.ReadFull(reader, data); err != nil {
+			return err
+		}
+		batch.ProtoReflect().SetUnknown(data) // which is sent as it is
+		if err := stream.Send(batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // inBatches groups lines so that each group fits in a message. A large line has a group of its own.

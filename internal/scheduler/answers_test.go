@@ -27,11 +27,14 @@ func TestLargeAnswersWaitForEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		room, huge := newAnswerRoom(1<<30), &wire.Progress{Total: 2_000_000}
 		first, endFirst := context.WithCancel(t.Context())
-		if err := room.reserve(first, first, huge); err != nil {
+		if _, err := room.reserve(first, first, huge); err != nil {
 			t.Fatal(err)
 		}
 		second := make(chan error, 1)
-		go func() { second <- room.reserve(t.Context(), t.Context(), huge) }()
+		go func() {
+			_, err := room.reserve(t.Context(), t.Context(), huge)
+			second <- err
+		}()
 		if synctest.Wait(); len(second) > 0 {
 			t.Error("both are under way")
 		}

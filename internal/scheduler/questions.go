@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -24,16 +25,9 @@ func (s *scheduler) answer(ctx context.Context, question func(context.Context, *
 
 // query lends question the view of a build, as far as that has come. It may call it again: see Shard.Query.
 func (s *scheduler) query(ctx context.Context, record *wire.Build, question func(*query.View) error) error {
-	if err := s.queries.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.queries.Release(1)
-	task := s.newTask()
 	store := s.storeForQuestions()
 	store.trustsRestarts = true
-	task.Store = store
-	_, err := contain(func() (struct{}, error) { return struct{}{}, s.shard.Query(ctx, task, record, question) })
-	return err
+	return s.inTurn(ctx, store, func(asker shard.Asker) error { return s.shard.Query(ctx, asker, record, question) })
 }
 
 func (s *scheduler) fetch(ctx context.Context, ref content.Ref) (data []byte, err error) {

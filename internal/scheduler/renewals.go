@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -52,24 +53,17 @@ func (t *term) renew(ctx context.Context, pin *wire.Pin) (renewed *wire.Pin, gon
 func (t *term) renewIn(
 	ctx context.Context, store impatientStore, pin *wire.Pin,
 ) (renewed *wire.Pin, gone bool, err error) {
-	err = t.forPin(ctx, store, func(task *task) (err error) {
-		renewed, gone, err = t.shard.Renew(ctx, task, t, pin)
+	err = t.forPin(ctx, store, func(asker shard.Asker) (err error) {
+		renewed, gone, err = t.shard.Renew(ctx, asker, t, pin)
 		return err
 	})
 	return renewed, gone, err
 }
 
 // forPin has work take its turn among the queries, since it may need as much memory.
-func (t *term) forPin(ctx context.Context, store impatientStore, work func(*task) error) error {
-	if err := t.queries.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer t.queries.Release(1)
-	task := t.newTask()
+func (t *term) forPin(ctx context.Context, store impatientStore, work func(shard.Asker) error) error {
 	store.trustsRestarts = true
-	task.Store = store
-	_, err := contain(func() (struct{}, error) { return struct{}{}, work(task) })
-	return err
+	return t.inTurn(ctx, store, work)
 }
 
 func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (gone bool, err error) {
@@ -84,8 +78,8 @@ func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (gone bool, er
 // makes room for them.
 func (t *term) recordStamps(held *wire.Pin) error {
 	var renewed *wire.Pin
-	err := t.forPin(t.ctx, t.storeForQuestions(), func(task *task) (err error) {
-		renewed, err = t.shard.RenewInPlace(t.ctx, task, t, held)
+	err := t.forPin(t.ctx, t.storeForQuestions(), func(asker shard.Asker) (err error) {
+		renewed, err = t.shard.RenewInPlace(t.ctx, asker, t, held)
 		return err
 	})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -62,7 +63,7 @@ func (t *term) collectAround(node cluster.Member, pins []*wire.Pin, horizon cont
 	}
 	var unnamed error
 	for _, pin := range pins {
-		name := func(task *task) error { return t.shard.Pinned(ctx, task, t, pin, send) }
+		name := func(asker shard.Asker) error { return t.shard.Pinned(ctx, asker, t, pin, send) }
 		if err := t.forPin(ctx, t.storeForQuestions(), name); err != nil { // it keeps all that it may rely on
 			horizon, unnamed = min(horizon, content.Period(pin.GetPeriod()).Oldest()), err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/evaluator/shard"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -83,16 +84,16 @@ func (s *scheduler) leadsBusily(ctx context.Context) (busy bool) {
 func (s *scheduler) stampAhead(ctx context.Context) {
 	for stamped := content.Period(0); sleep(ctx, shortestRest) == nil; {
 		period := s.ledger.State().Period()
-		if period == stamped || s.queries.Acquire(ctx, 1) != nil {
+		if period == stamped {
 			continue
 		}
 		stamped = period
 		if record := s.lastLarge.Swap(nil); record != nil && !isCongested(s.cacheRoundTrips()) {
-			task := s.newTask()
-			task.Store = s.storeForQuestions()
-			_, _ = contain(func() (struct{}, error) { s.shard.StampAhead(ctx, task, record); return struct{}{}, nil })
+			_ = s.inTurn(ctx, s.storeForQuestions(), func(asker shard.Asker) error { // the first build then does it
+				s.shard.StampAhead(ctx, asker, record)
+				return nil
+			})
 		}
-		s.queries.Release(1)
 	}
 }
 

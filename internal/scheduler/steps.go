@@ -40,29 +40,31 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
-		if err := t.answers.reserve(ctx, stream.Context(), record.GetResult().GetProgress()); err != nil {
-			return err
-		}
-		lines, err := t.stepsOf(ctx, record)
-		if err != nil {
-			return err
-		}
-		for batch := range inBatches(lines) {
-			if err := stream.Send(&wire.StepsBatch{Steps: batch}); err != nil {
-				return err
-			}
-		}
-		if !name.GetWithNames() {
-			return nil
-		}
-		named, err := t.namesOf(ctx, record)
-		for batch := range inBatches(slices.Values(named)) {
-			if err := stream.Send(&wire.StepsBatch{Named: batch}); err != nil {
-				return err
-			}
-		}
-		return err
+		compose := func(add func(*wire.StepsBatch) error) error { return t.list(ctx, record, name.GetWithNames(), add) }
+		return t.answers.sendSpooled(ctx, stream, t.config.Dir, record.GetResult().GetProgress(), compose)
 	})
+}
+
+func (t *term) list(ctx context.Context, record *wire.Build, withNames bool, add func(*wire.StepsBatch) error) error {
+	lines, err := t.stepsOf(ctx, record)
+	if err != nil {
+		return err
+	}
+	for batch := range inBatches(lines) {
+		if err := add(&wire.StepsBatch{Steps: batch}); err != nil {
+			return err
+		}
+	}
+	if !withNames {
+		return nil
+	}
+	named, err := t.namesOf(ctx, record)
+	for batch := range inBatches(slices.Values(named)) {
+		if err := add(&wire.StepsBatch{Named: batch}); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // namesOf returns the name, route and id of each resolved step. A list has only one name for each identity.

@@ -102,7 +102,7 @@ func (s *scheduler) Timeline(call context.Context, request *wire.TimelineRequest
 		if err != nil {
 			return err
 		}
-		if err := t.answers.reserve(ctx, call, sum.GetProgress()); err != nil {
+		if _, err := t.answers.reserve(ctx, call, sum.GetProgress()); err != nil {
 			return err
 		}
 		timelines := make([]*wire.BuildTimeline, len(parts))

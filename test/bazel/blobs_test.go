@@ -90,7 +90,7 @@ func unfinished(t *testing.T, _ *harness.Cluster, s *session) {
 		half := &bytestream.WriteRequest{ResourceName: name, WriteOffset: offset, Data: []byte(blob[:50])}
 		harness.Check(t, stream.Send(half))
 		_, err = stream.CloseAndRecv()
-		refused(t, err, codes.InvalidArgument, phrase)
+		refused(t, err, map[int64]codes.Code{0: codes.InvalidArgument, 50: codes.Aborted}[offset], phrase)
 	}
 	for _, committed := range []int64{0, 100} {
 		found, err := s.QueryWriteStatus(s.ctx, &bytestream.QueryWriteStatusRequest{ResourceName: name})

@@ -81,6 +81,8 @@ func (t *task) Sleep(_ context.Context, duration time.Duration) error {
 	return nil
 }
 
+func (t *task) AwaitTurn(ctx context.Context) error { return t.Sleep(ctx, shard.TickInterval) }
+
 // An evaluatorStream is the leader's end of its stream to a shard's owner.
 type evaluatorStream struct {
 	term      *term

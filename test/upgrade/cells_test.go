@@ -82,7 +82,7 @@ func TestBuildsInFlightOutlastTheRiseOfTheProtocolAndADivision(t *testing.T) {
 	f.move(r.next, f.Role("cache")...)
 	f.awaitRise()
 	f.client(r.next).Quarry("cluster", "cells", "2").Expect(t, 0)
-	gate.Open()
+	gate.ReleaseAll()
 	for i, id := range ids {
 		for _, output := range w.Wait(id).Outputs {
 			if got := w.Cat(output); got != strconv.Itoa(i) {

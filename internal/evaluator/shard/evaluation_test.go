@@ -105,3 +105,5 @@ func TestLedgerThatCannotBeReadForAMomentFailsNoBuild(t *testing.T) {
 		t.Error("the step is not wanted")
 	}
 }
+
+func (r *eagerRuntime) AwaitTurn(ctx context.Context) error { return r.Sleep(ctx, TickInterval) }

@@ -47,7 +47,7 @@ type renewal struct {
 // Renew stamps all that is left of what a pin keeps, and returns the pin as it then is. gone says that
 // something is proved to be, which a pin that is lost need not mean. It is for the leader's Shard.
 func (s *Shard) Renew(
-	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin,
+	ctx context.Context, runtime Asker, archive Archive, pin *wire.Pin,
 ) (renewed *wire.Pin, gone bool, err error) {
 	err = s.inquire(ctx, runtime, func(w *world) (err error) {
 		renewed, gone, err = s.newRenewal(w, archive).run(ctx, pin)
@@ -58,7 +58,7 @@ func (s *Shard) Renew(
 
 // RenewInPlace is Renew for a cache that has room only for stamps. A pin that lacks a list gets none.
 func (s *Shard) RenewInPlace(
-	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin,
+	ctx context.Context, runtime Asker, archive Archive, pin *wire.Pin,
 ) (renewed *wire.Pin, err error) {
 	err = s.inquire(ctx, runtime, func(w *world) (err error) {
 		r := s.newRenewal(w, unwrittenArchive{archive})
@@ -71,7 +71,7 @@ func (s *Shard) RenewInPlace(
 
 // Pinned shows visit the blobs that Renew would stamp, some of them more than once. It stamps nothing.
 func (s *Shard) Pinned(
-	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin, visit func([]content.Ref) error,
+	ctx context.Context, runtime Asker, archive Archive, pin *wire.Pin, visit func([]content.Ref) error,
 ) error {
 	return s.inquire(ctx, runtime, func(w *world) error {
 		r := s.newRenewal(w, unwrittenArchive{archive})

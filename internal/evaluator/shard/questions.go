@@ -17,13 +17,20 @@ import (
 // MaxQuestions is how many calls of Query, StampAhead and Renew may be under way at once.
 const MaxQuestions = 8
 
+// An Asker is the Runtime of one such call.
+type Asker interface {
+	Runtime
+	// AwaitTurn lets a tick pass, in which the call holds no memory, and so does not count towards MaxQuestions.
+	AwaitTurn(ctx context.Context) error
+}
+
 // isLight is such that all light questions together take a quarter of the builds' memory at most.
 func (s *Shard) isLight(bytes int64) bool { return bytes <= s.config.BuildsBytes/4/MaxQuestions }
 
 // Query lends question the view of a build. If that runs out of memory, question must pass on its error, and is
 // called again.
 func (s *Shard) Query(
-	ctx context.Context, runtime Runtime, record *wire.Build, question func(*query.View) error,
+	ctx context.Context, runtime Asker, record *wire.Build, question func(*query.View) error,
 ) error {
 	return s.inquire(ctx, runtime, func(w *world) error {
 		s.mu.Lock()
@@ -34,7 +41,7 @@ func (s *Shard) Query(
 }
 
 // StampAhead retains for the present period what a finished build has used, unless it lacks the memory.
-func (s *Shard) StampAhead(ctx context.Context, runtime Runtime, record *wire.Build) {
+func (s *Shard) StampAhead(ctx context.Context, runtime Asker, record *wire.Build) {
 	request := evaluator.RequestOf(record)
 	_ = s.inquire(ctx, runtime, func(w *world) error {
 		s.Memo().StampAhead(ctx, &request, w.Period(), w)
@@ -43,7 +50,7 @@ func (s *Shard) StampAhead(ctx context.Context, runtime Runtime, record *wire.Bu
 }
 
 // inquire calls try until that has had the memory that it needs.
-func (s *Shard) inquire(ctx context.Context, runtime Runtime, try func(*world) error) error {
+func (s *Shard) inquire(ctx context.Context, runtime Asker, try func(*world) error) error {
 	e := &Evaluation{shard: s}
 	defer s.endQuestion(e)
 	for {
@@ -51,7 +58,7 @@ func (s *Shard) inquire(ctx context.Context, runtime Runtime, try func(*world) e
 			return err
 		}
 		for !s.restartQuestion(e) {
-			if err := runtime.Sleep(ctx, TickInterval); err != nil {
+			if err := runtime.AwaitTurn(ctx); err != nil {
 				return err
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 )
@@ -16,7 +15,7 @@ type turnRuntime struct {
 	meanwhile func() error
 }
 
-func (r turnRuntime) Sleep(context.Context, time.Duration) error { return r.meanwhile() }
+func (r turnRuntime) AwaitTurn(context.Context) error { return r.meanwhile() }
 
 func TestHeavyQuestionsTakeTurnsAndWaitWithoutMemory(t *testing.T) {
 	const light, heavy = 1 << 20, 100 << 20

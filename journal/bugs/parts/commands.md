@@ -73,3 +73,5 @@
 | [A worktree below `.git` uploaded an ignored file](../worktree-below-git-leaks.md) | The innermost checkout is found first. |
 | [A submodule without its repository uploaded ignored files](../astray-repository-leaks.md) | A `.git` that leads nowhere is refused. |
 | [`quarry test` passed on a mix of two branches](../test-mixed-two-snapshots.md) | each round sealed the sources again |
+| [A few slow readers stopped everybody's listings](../slow-readers-hold-listings.md) | A list waits for its reader on disk. |
+| [A question that waited its turn for a minute failed](../questions-give-up-in-line.md) | The leader says that the call is in line. |

@@ -44,3 +44,4 @@
 | [A slow link turned the site's cache off](../slow-link-turns-the-site-cache-off.md) | one of many races won by chance |
 | [`bazelrc` passed over an office's gateway](../bazelrc-passes-over-the-offices-gateway.md) | it goes by `site_cache` |
 | [Go failed under `gocacheprog` without `HOME`](../go-without-a-home.md) | it needed the user's cache directory |
+| [Behind a load balancer, one reset ended a Bazel build](../resumed-at-another-gateway.md) | An offset that a gateway lacks gets a code after which Bazel tries again, and then starts anew. |
