@@ -18,6 +18,9 @@ func (w *Workspace) Answers(id, key string) map[string]string {
 	answers := map[string]string{}
 	ask := func(args ...string) {
 		result := w.Quarry(args...)
+		if w.Omitted != nil {
+			result.Stdout = w.Omitted.ReplaceAllString(result.Stdout, "")
+		}
 		answers[strings.Join(args, " ")] = fmt.Sprint(result.Code, " ", result.Stdout)
 	}
 	w.Shell("rm -rf answers; mkdir answers")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 )
 
@@ -20,6 +21,8 @@ type Workspace struct {
 	Program string
 	// Salt is text that no other workspace has.
 	Salt string
+	// Omitted, if set, matches what Answers leaves out.
+	Omitted *regexp.Regexp
 
 	t    testing.TB
 	home string

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -54,7 +55,7 @@ func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 		"--schedulers=3", "--caches=3", "--builders=1", "--slots=4", "--retention=5s")
 	f.launchAll()
 	w := f.client(f.old)
-	w.Program = harness.ProgramAt(t, harness.NinthRelease) // its answers have the fields of later ones
+	w.Program = harness.ProgramAt(t, harness.NinthRelease) // no later client speaks to 0.8
 	roll := f.rollSchedulers
 	kinds := harness.NewKinds(w)
 	w.OutlastRetention()
@@ -72,6 +73,7 @@ func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 		f.launch(node, f.next)
 	}
 	f.admin, w.Program = f.client(f.next), harness.ProgramAt(t, harness.LastRelease)
+	w.Omitted = regexp.MustCompile(`"route":"[^"]*",`) // the one field that the client of 0.9 does not print
 	f.AwaitSynced(t)
 	f.awaitRise()
 	kinds.Disturb()

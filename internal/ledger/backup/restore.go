@@ -46,17 +46,25 @@ func Restore(files vfs.FS, dir string, from io.Reader) error {
 }
 
 // markRestored tells each build that goes on here that its receipts so far were another cluster's.
-// It makes each pin due, since this cluster's cache may lack what that keeps.
+// This cluster's cache may lack anything, so it makes each pin due, and no hit is taken for stamped.
 func markRestored(d *disk.Disk, restored *state.State) error {
 	batch := d.NewBatch()
 	for _, build := range restored.Unfinished() {
 		build = state.WithTold(build, nil) // those have their own rows
-		build.Restored = true
+		build.Restored, build.AllStamped = true, false
 		value, err := proto.Marshal(build)
 		if err != nil {
 			return err
 		}
 		batch.Set(disk.Key(disk.PrefixUnfinished, build.GetId()), value)
+	}
+	if calendar := proto.CloneOf(restored.Calendar()); calendar.GetAllStamped() {
+		calendar.AllStamped = false
+		value, err := proto.Marshal(calendar)
+		if err != nil {
+			return err
+		}
+		batch.Set(disk.MetaKey("calendar"), value)
 	}
 	for _, pin := range restored.Pins() {
 		pin = proto.CloneOf(pin)

@@ -55,3 +55,4 @@
 | [Schedulers and cache nodes were ready while they refused every connection](../ready-without-descriptors.md) | only the gateway had the check |
 | [A cluster with the same addresses collected another's pinned content](../same-addresses-other-cluster.md) | A directory remembers its ledgers through a change of key. |
 | [A restore failed an accepted build that had yet to fetch](../backup-lacks-prefixes.md) | A backup holds the allowed prefixes. |
+| [After a restore, a large build succeeded without the output of a step that it needed](../restore-trusts-stamps.md) | A restore takes no hit for stamped. |
