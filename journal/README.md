@@ -20,7 +20,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The look for a keyed build's sources](keyed-builds.md) | It runs beside the scan, and asks one node about each blob. |
 | [A key that starts a new build](building-again.md) | A row names the key's present build, and a random number keeps one command to one build. |
 | [Any target from one recipe](daily-work.md) | The client derives a recipe whose generator has a goal. All goals share their edges. |
-| [Tests that wait only for what they need](daily-tests.md) | The client goes in rounds, and a test reports what it has looked for. |
+| [Tests that wait only for what they need](daily-tests.md) | The client goes in rounds. A test gets all that can be built, and a chosen one reports what it has looked for. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
 | [Starting a cluster on one machine](local-cluster.md) | A dead node's port stays reserved by a UDP socket, and a node locks its directory itself. |
 | [Reports](reports.md) | One directory for each run, and a row for each rerun. |

@@ -29,6 +29,33 @@ The client judges, and not the step, so that a test's identity does not depend o
 
 **Shards** use GoogleTest's variables. Whether a program heeds them is known only once it is built, so the step looks for the variable's name in it. Otherwise the first shard does all.
 
+## The whole tree, unless the user chooses
+
+The rules above took a path for absent if no edge declared it. That was [wrong in four ways](bugs/test-lacked-a-file.md). A test's *whole tree* is now all of `all` that can be built, and its own programs. Each verdict is the one on that tree.
+
+| option | result |
+| --- | --- |
+| Teach the client each side file and each link. | That is the same guess with a longer list. |
+| Give every test its whole tree. | It is right, but `-R` on RocksDB would link every test program. |
+| Repeat only skipped tests over the whole tree. | A test can also pass, and not skip, without a file. |
+| **The whole tree, but a chosen test tries a narrow one first.** | Chosen. That verdict counts only if all that it looked for is declared, or is one of the tools' own probes. |
+
+This is a model project with a shared library and 40 test programs. Five tests are scripts that do not name their program, and five write a scratch file in the build directory. The commands ran in this order, on one builder with four slots. The machine was busy, so go by the counts.
+
+| command | steps that ran, before | after | tests among them, before | after | seconds, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `-R` for one test, cold | 8 | 8 | 1 | 1 | 0.9 | 1.0 |
+| `-R` for one with a scratch file | 4 | 81 | 1 | 1 | 0.3 | 1.4 |
+| all tests | 158 | 39 | 43 | 38 | 3.0 | 1.1 |
+| all again | 5 | 0 | 5 | 0 | 0.2 | 0.1 |
+| all, after an edit of one program | 9 | 4 | 6 | 1 | 0.5 | 0.3 |
+| all, after an edit of a README | 5 | 0 | 5 | 0 | 0.3 | 0.1 |
+| `-R` for one, after an edit of the library | 4 | 4 | 1 | 1 | 0.2 | 0.3 |
+| then `-R` for one with a scratch file | 2 | 41 | 1 | 1 | 0.2 | 0.7 |
+| then all | 81 | 38 | 43 | 38 | 1.8 | 0.9 |
+
+No hit was lost, since tests are observed. A run of all tests has fewer steps, because they share one prepared tree and none fails on its way. But no test starts before the last link has ended. A chosen test that writes in the build directory now waits for all of `all`, as after `ninja`. No real project was measured again.
+
 ## On RocksDB
 
 This is RocksDB at 563d4b14, static, at `-O0`, with its small set of 325 tests. One builder with four slots ran on four cores of a busy machine. CTest ran the same programs on those cores, with its files in memory, as a step has them.

@@ -161,7 +161,7 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 		if !c.has("meson.build") {
 			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build, nor a go.mod", c.dir)
 		}
-		configure, translation = "./quarry meson -- setup build project", translation+" meson-test-prereq"
+		configure, translation = "./quarry meson -- setup build project", translation+" "+generator.MesonsTests
 	} else { // "quarry meson" does this itself
 		configure = "./quarry " + offline.WatchVerb + "; " + configure
 	}

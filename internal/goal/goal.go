@@ -19,7 +19,7 @@ type Kind string
 const (
 	Target  Kind = "target"  // one target, in place of the recipe's
 	Headers Kind = "headers" // the generated files that compiles wait for
-	Tests   Kind = "tests"   // the recipe's targets and those that tests name, edge by edge
+	Tests   Kind = "tests"   // "all" and the programs of the tests, edge by edge
 )
 
 // A Goal replaces the targets of a translation.
@@ -100,6 +100,8 @@ type Edge struct {
 	Custom bool `json:",omitempty"`
 	// Lists says that it is a link, after which the program only writes down its tests.
 	Lists bool `json:",omitempty"`
+	// Extra says that "all" does not need it, but only a program that some test names.
+	Extra bool `json:",omitempty"`
 	// Layer and Companion are outputs of the recipe.
 	Layer, Companion string `json:",omitempty"`
 }

@@ -55,6 +55,7 @@ type Translation struct {
 	Project
 	goal       goal.Goal
 	targets    []*manifest.Node
+	inAll      []bool  // by edge; only for the goal Tests
 	units      []*unit // each after those that the manifest has it need
 	unitOf     map[*manifest.Edge]*unit
 	tools      *tools

@@ -3,6 +3,7 @@ package generator
 // This file chooses the targets of a translation that has a goal, and answers the client that has set it.
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,18 +31,39 @@ func (x *Translation) chooseTargets() (err error) {
 	} else if x.goal.Kind == goal.Target {
 		return x.chooseTarget(x.goal.Target)
 	}
-	if x.targets, err = x.Graph.Targets(x.Targets); err != nil || x.goal.Kind != goal.Tests {
+	names := x.Targets
+	if x.goal.Kind == goal.Tests && slices.Contains(names, "all") { // the recipe's other targets are no test's business
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name != "all" && name != MesonsTests })
+	}
+	if x.targets, err = x.Graph.Targets(names); err != nil || x.goal.Kind != goal.Tests {
 		return err
 	}
-	var named []string
-	named, x.asksPrograms = suite.SkimCTest(x.Dir)
-	for _, file := range named { // "all" need not have a test's program
-		relative, _ := filepath.Rel(x.Dir, file) // both are absolute
-		if node := x.Graph.Nodes[relative]; node != nil && node.Producer != nil && !node.Producer.Phony {
+	all, err := x.Graph.Needed(x.targets)
+	x.inAll = make([]bool, len(x.Graph.Edges))
+	for _, edge := range all {
+		x.inAll[edge.ID] = true
+	}
+	names, x.asksPrograms = suite.SkimCTest(x.Dir)
+	for _, file := range names { // "all" need not have a test's program
+		if node := x.nodeAt(file); node != nil && node.Producer != nil && strings.Contains(node.Producer.Rule, "_LINKER_") {
 			x.targets = append(x.targets, node)
 		}
 	}
-	return nil
+	return err
+}
+
+// MesonsTests is the target that Meson builds before it runs its tests.
+const MesonsTests = "meson-test-prereq"
+
+// nodeAt takes an absolute path, and may return nil.
+func (x *Translation) nodeAt(file string) *manifest.Node {
+	relative, _ := filepath.Rel(x.Dir, file) // both are absolute
+	return cmp.Or(x.Graph.Nodes[relative], x.Graph.Nodes[file])
+}
+
+// isExtra reports whether a unit is only there for the tests that name it.
+func (x *Translation) isExtra(u *unit) bool {
+	return x.inAll != nil && !slices.ContainsFunc(u.edges, func(edge *manifest.Edge) bool { return x.inAll[edge.ID] })
 }
 
 // targetsByName returns what each name may mean. A path in the manifest goes before an OutputName, and that before
@@ -50,8 +72,7 @@ func (x *Translation) targetsByName() map[string][]*manifest.Node {
 	meanings, flattened := map[string][]*manifest.Node{}, map[string][]*manifest.Node{}
 	for name, files := range suite.MesonTargetFiles(x.Dir) {
 		for _, file := range files {
-			relative, _ := filepath.Rel(x.Dir, file) // both are absolute
-			if node := x.Graph.Nodes[relative]; node != nil && !slices.Contains(meanings[name], node) {
+			if node := x.nodeAt(file); node != nil && !slices.Contains(meanings[name], node) {
 				meanings[name] = append(meanings[name], node)
 			}
 		}
@@ -210,9 +231,17 @@ func (x *Translation) graph() *goal.Graph {
 	for _, u := range x.units {
 		edge := &g.Edges[u.index]
 		edge.Files, edge.Waits = slices.Concat(x.unitFiles(u), x.plan.Edges[u.index].Others), min(len(u.waits), 1)
-		edge.Lists = !u.together && listsTests(u.edges[0])
+		edge.Lists, edge.Extra = !u.together && listsTests(u.edges[0]) && onlyLists(u.edges[0]), x.isExtra(u)
 	}
 	return g
+}
+
+// onlyLists reports whether such a link has no command of the project's before or after it.
+func onlyLists(edge *manifest.Edge) bool {
+	calls := strings.Split(edge.Binding("PRE_LINK")+" && "+edge.Binding("POST_BUILD"), " && ")
+	return !slices.ContainsFunc(calls, func(call string) bool {
+		return call != ":" && !strings.HasPrefix(call, "cd ") && !strings.Contains(call, "TEST_EXECUTABLE=")
+	})
 }
 
 // isNoProgram keeps the bulk of a manifest out of a Graph.

@@ -156,7 +156,7 @@ var compiledEndings = []string{".c", ".cc", ".cpp", ".cxx", ".o", ".a", ".so"}
 // and many manifests that forget a header count on it.
 func (x *Translation) orderCompiles() {
 	for _, maker := range x.units {
-		if !x.makesHeaders(maker) {
+		if !x.makesHeaders(maker) || x.isExtra(maker) {
 			continue
 		}
 		earlier := maker.ancestors()

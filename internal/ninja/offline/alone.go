@@ -48,7 +48,7 @@ type Alone struct {
 // Listed is a test, as a client needs to know it.
 type Listed struct {
 	Name, Declared string
-	Names          []string `json:",omitempty"` // see suite.Test
+	Names, Needs   []string `json:",omitempty"` // see suite.Test
 	// Builds says that it may start a build tool, which can ask for any edge.
 	Builds bool `json:",omitempty"`
 	// Program is the one that it runs, unless it cannot be split into shards.
@@ -57,11 +57,13 @@ type Listed struct {
 
 // Looks are the paths below /build that a test has asked for.
 type Looks struct {
-	Unknown bool   `json:",omitempty"` // the builder cannot tell
+	Unknown bool `json:",omitempty"` // the builder cannot tell
+	// Partial says that it may have looked at more, as through a link of its own.
+	Partial bool   `json:",omitempty"`
 	Paths   []Path `json:",omitempty"`
-	// Absent are those of them that were not there, and that the test did not make.
-	Absent []Path `json:",omitempty"`
-	Listed []Path `json:",omitempty"` // directories
+	// New are those of them that were not there, and Absent those of these that the test did not make.
+	New, Absent []Path `json:",omitempty"`
+	Listed      []Path `json:",omitempty"` // directories, or what it has moved
 }
 
 // CheckArgumentsFor is CheckArguments for some edges.
@@ -114,7 +116,7 @@ func (a *Alone) write(tests []suite.Test, surroundings testRun) (err error) {
 	list, dir := make([]Listed, len(tests)), filepath.Join(PartsDir, runsDir)
 	err = os.MkdirAll(dir, 0o755)
 	for i, test := range tests {
-		list[i] = Listed{Name: test.Name, Declared: cmp.Or(test.Declared, test.Name), Names: test.Names}
+		list[i] = Listed{Name: test.Name, Declared: cmp.Or(test.Declared, test.Name), Names: test.Names, Needs: test.Needs}
 		list[i].Builds = test.IsOwnTarget || signsOf(test).Builds
 		if len(test.Command) > 0 && !test.IsJudgedWhole &&
 			!strings.Contains(strings.Join(test.Command, " "), "--gtest_filter") {
@@ -144,14 +146,23 @@ func runAlone(key string) error {
 	if program := os.Getenv(ShardedVariable); program != "" {
 		if text, _ := os.ReadFile(program); !bytes.Contains(text, []byte(ShardsVariable)) { // the test reports any error
 			if os.Getenv(ShardVariable) != "0" {
-				return writeLooks(nil)
+				return writeJSON(part(LooksPath), Looks{})
 			} else if err := errors.Join(os.Unsetenv(ShardsVariable), os.Unsetenv(ShardVariable)); err != nil {
 				return err
 			}
 		}
 	}
+	var own []tracer.Access
 	before, err := t.try(func(t testRun) error {
+		earlier, _ := tracer.Recall()
+		marks := t.Test.Meson == nil && tracer.Forget(costData) // CTest asks about other tests' programs too
 		err := t.runTest()
+		all, _ := tracer.Recall() // writeLooks finds out if they are not known
+		if marks && all != nil {
+			all = all[len(earlier):]
+			all = all[1+slices.IndexFunc(all, endsListing):]
+		}
+		own = append(own, all...)
 		if _, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 			if report, _ := os.ReadFile(part(JUnitPath)); t.Test.FailsOnlyForOthers(report) {
 				return nil
@@ -159,27 +170,26 @@ func runAlone(key string) error {
 		}
 		return err
 	})
-	return errors.Join(err, writeLooks(before))
+	return errors.Join(err, writeLooks(own, before))
 }
 
-func writeLooks(before survey) error {
-	accesses, known := tracer.Recall()
-	accesses = accesses[1+slices.IndexFunc(accesses, endsListing):]
-	asked, made, listed := map[Path]bool{}, map[Path]bool{}, map[Path]bool{}
+func writeLooks(accesses []tracer.Access, before survey) error {
+	_, known := tracer.Recall()
+	looks, made, listed := Looks{Unknown: !known}, map[Path]bool{}, map[Path]bool{}
 	for _, access := range accesses {
+		looks.Partial = looks.Partial || access.Kind == tracer.Symlink
 		if path := resolve(access); step.Within(string(path), step.DefaultDir) {
-			asked[path] = true
 			made[path] = made[path] || access.Kind != tracer.Look && access.Kind != tracer.List && access.Kind != tracer.Execute
-			listed[path] = listed[path] || access.Kind == tracer.List
+			listed[path] = listed[path] || access.Kind == tracer.List || access.Kind == tracer.Rename
 		}
 	}
-	looks := Looks{Unknown: !known}
-	for path := range asked {
+	for path := range made {
 		if looks.Paths = append(looks.Paths, path); listed[path] {
 			looks.Listed = append(looks.Listed, path)
 		}
-		if _, existed := before[path]; !existed && !made[path] {
-			if _, err := peek(path); err != nil {
+		if _, existed := before[path]; !existed {
+			looks.New = append(looks.New, path)
+			if _, err := peek(path); err != nil && !made[path] {
 				looks.Absent = append(looks.Absent, path)
 			}
 		}

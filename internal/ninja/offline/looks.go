@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -70,10 +71,10 @@ func (l *looks) update() {
 	l.count = len(accesses)
 }
 
-// endsListing knows the file that CTest reads after the scripts of all tests, and before it starts any.
-func endsListing(access tracer.Access) bool {
-	return strings.HasSuffix(access.Path, "/Testing/Temporary/CTestCostData.txt")
-}
+// costData is the file that CTest reads after the scripts of all tests, and before it starts any.
+const costData = "/Testing/Temporary/CTestCostData.txt"
+
+func endsListing(access tracer.Access) bool { return strings.HasSuffix(access.Path, costData) }
 
 // isListings reports whether CTest has asked about a script or a program, to learn which tests there are.
 func (l *looks) isListings(path Path) bool {
@@ -104,17 +105,18 @@ func (l *looks) passed() map[Path]bool {
 	return dirs
 }
 
-// resolve follows only links that the command has followed, so the step comes to depend on nothing new.
+// resolve follows only links that the command has followed, so the step comes to depend on nothing new. The path that
+// it returns need not exist.
 func resolve(access tracer.Access) Path {
+	dir, name := access.Path, ""
+	if !access.Follow {
+		dir, name = filepath.Split(access.Path)
+	}
 	info, err := peek(Path(access.Path))
 	if errors.Is(err, syscall.ELOOP) || err == nil && access.Follow && info.Mode().Type() == fs.ModeSymlink {
-		dir, name := access.Path, ""
-		if !access.Follow {
-			dir, name = filepath.Split(access.Path)
-		}
-		if found, err := filepath.EvalSymlinks(dir); err == nil {
-			return Path(filepath.Join(found, name))
+		for place := range filetree.Way(dir) {
+			dir = place
 		}
 	}
-	return Path(filepath.Clean(access.Path))
+	return Path(filepath.Join(dir, name))
 }

@@ -183,7 +183,7 @@ func writeRecipe(steps map[string]any, output, reference string) error {
 
 // of returns the run of one test in the same surroundings.
 func (t testRun) of(test suite.Test) testRun {
-	t.Timed, test.Names = signsOf(test).Compares, nil
+	t.Timed, test.Names, test.Needs = signsOf(test).Compares, nil, nil
 	if !test.IsOwnTarget {
 		test.Command, test.Dir = nil, ""
 	}

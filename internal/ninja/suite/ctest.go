@@ -177,7 +177,7 @@ func ofCTest(whole []string) ([]Test, error) {
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
 	paths, fixtures, servers := map[string][]string{}, map[string][]string{}, map[string][]string{}
-	hasHook, isFixture := hasLastHook(), map[string]bool{}
+	hasHook, isFixture, inFull := hasLastHook(), map[string]bool{}, map[string][]string{}
 	for place, listed := range listing.Tests {
 		test, own, disabled := Test{Name: listed.Name, Command: listed.Command, Tidies: hasHook}, needs[listed.Name], false
 		words := slices.Clone(listed.Command)
@@ -208,6 +208,7 @@ func ofCTest(whole []string) ([]Test, error) {
 			}
 		}
 		paths[test.Name] = append(paths[test.Name], pathsIn(test.Dir, words...)...)
+		inFull[test.Name] = append(inFull[test.Name], fullPathsIn(words...)...)
 		if test.place, needs[test.Name] = place, own; !disabled {
 			enabled[test.Name] = test
 		}
@@ -220,7 +221,7 @@ func ofCTest(whole []string) ([]Test, error) {
 		for open := []string{name}; len(open) > 0; open = open[1:] {
 			if next := open[0]; !seen[next] {
 				seen[next], test.Names, open = true, append(test.Names, paths[next]...), append(open, needs[next]...)
-				if next != name && !isFixture[next] {
+				if test.Needs = append(test.Needs, inFull[next]...); next != name && !isFixture[next] {
 					test.Follows = append(test.Follows, next)
 				}
 				for _, fixture := range fixtures[next] {

@@ -16,15 +16,19 @@ import (
 var (
 	subdirectory = lazy.Regexp(`(?m)^subdirs\("(.*)"\)$`)
 	inclusion    = lazy.Regexp(`(?m)^\s*include\(`)
+	addedTest    = lazy.Regexp(`(?m)^\s*add_test\((?:\[=*\[.*?\]=*\]|\S+) "([^"\n]+)"`)
 	quoted       = lazy.Regexp(`"([^"\n]+)"`)
 )
 
-// SkimCTest returns the paths for which words in CTest's files may stand. It reports whether those files include
-// scripts, by which projects ask their programs for tests.
+// SkimCTest returns the tests' programs in CTest's files, and the other paths that those spell in full. It reports
+// whether they include scripts, by which projects ask their programs for tests.
 func SkimCTest(dir string) (paths []string, includes bool) {
 	text, _ := os.ReadFile(filepath.Join(dir, "CTestTestfile.cmake")) // without it there are no tests
+	for _, word := range addedTest().FindAllSubmatch(text, -1) {
+		paths = append(paths, pathsIn(dir, string(word[1]))[0])
+	}
 	for _, word := range quoted().FindAllSubmatch(text, -1) {
-		paths = append(paths, pathsIn(dir, string(word[1]))...)
+		paths = append(paths, fullPathsIn(string(word[1]))...)
 	}
 	includes = inclusion().Match(text)
 	for _, below := range subdirectory().FindAllSubmatch(text, -1) {
@@ -34,6 +38,10 @@ func SkimCTest(dir string) (paths []string, includes bool) {
 		}
 	}
 	return paths, includes
+}
+
+func fullPathsIn(words ...string) []string {
+	return slices.DeleteFunc(pathsIn("", words...), func(path string) bool { return !filepath.IsAbs(path) })
 }
 
 // pathsIn returns the absolute paths for which some words may stand, each as a whole and then in parts.

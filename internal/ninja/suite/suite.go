@@ -29,7 +29,8 @@ type Test struct {
 	Tidies bool `json:"-"`
 
 	// Names has the paths that it and the tests which run with it may name, as their programs or dependencies.
-	Names []string `json:",omitempty"`
+	// Needs has those that they spell in full, as CTest does a test's program and the file of a target.
+	Names, Needs []string `json:",omitempty"`
 
 	place int      // in CTest's order
 	whole []string // the call of ctest for all tests of its configuration

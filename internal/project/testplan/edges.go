@@ -17,22 +17,30 @@ import (
 
 type graph struct {
 	goal.Graph
-	maker                map[string]int   // by file
-	fillers              map[string][]int // by directory: the edges with a file in it, or below
-	all, custom, listing *big.Int
+	maker           map[string]int   // by file
+	fillers         map[string][]int // by directory: the edges with a file in it, or below
+	all, extra      *big.Int         // those of the target "all", and the others
+	custom, listing *big.Int
 }
 
 func newGraph(g goal.Graph) *graph {
-	indexed := &graph{g, map[string]int{}, map[string][]int{}, new(big.Int), new(big.Int), new(big.Int)}
+	indexed := &graph{g, map[string]int{}, map[string][]int{}, new(big.Int), new(big.Int), new(big.Int), new(big.Int)}
 	for i, edge := range g.Edges {
-		if indexed.all.SetBit(indexed.all, i, 1); edge.Custom {
+		if edge.Extra {
+			indexed.extra.SetBit(indexed.extra, i, 1)
+		} else {
+			indexed.all.SetBit(indexed.all, i, 1)
+		}
+		if edge.Custom {
 			indexed.custom.SetBit(indexed.custom, i, 1)
 		}
 		if edge.Lists {
 			indexed.listing.SetBit(indexed.listing, i, 1)
 		}
-		for _, file := range edge.Files {
-			indexed.maker[file] = i
+		for j, file := range edge.Files {
+			if _, isShared := indexed.maker[file]; !isShared || j == 0 { // a miss names an edge by its first
+				indexed.maker[file] = i
+			}
 			for dir := path.Dir(file); dir != "/"; dir = path.Dir(dir) {
 				indexed.fillers[dir] = append(indexed.fillers[dir], i)
 			}
@@ -93,40 +101,46 @@ func (g *graph) blocked(broken []string, withWaits bool) *big.Int {
 
 func union(a, b *big.Int) *big.Int   { return new(big.Int).Or(a, b) }
 func without(a, b *big.Int) *big.Int { return new(big.Int).AndNot(a, b) }
-func meet(a, b *big.Int) bool        { return new(big.Int).And(a, b).Sign() != 0 }
+func common(a, b *big.Int) *big.Int  { return new(big.Int).And(a, b) }
+func meet(a, b *big.Int) bool        { return common(a, b).Sign() != 0 }
 
-// unbidden matches what CTest, the dynamic loader and Python look for in any test.
-var unbidden = lazy.Regexp(`/(Testing(/Temporary(/.*)?|/TAG)?|lib[^/]*\.so(\.\d+)+|` +
-	`(glibc-hwcaps|tls|haswell|xeon_phi|avx512_1|x86_64|__pycache__)(/.*)?)$`)
+// unbidden matches what CTest, Meson, the dynamic loader and Python look for in any test. No compile, link or archive
+// makes one of those paths without declaring it.
+var unbidden = lazy.Regexp(`/(Testing(/Temporary(/.*)?|/TAG)?|\.ninja_deps|lib[^/]*\.so(\.\d+)+|__pycache__(/.*)?|` +
+	`(glibc-hwcaps(/[^/]+)?|tls|haswell|xeon_phi|avx512_1|x86_64)(/[^/]*\.so)?)$`)
 
-// A miss is what a test has looked for, and was not given.
+// A miss is what a test has looked for, and may have found with the edges that it lacked.
 type miss struct {
-	files []string // that other edges declare
-	// other is a path that a custom edge which it lacks may make without saying so, or "".
+	files []string // that those declare
+	// unsure says that only building them would tell what is at some other path.
+	unsure bool
+	// other is such a path in the build, at which the test has found nothing, or "".
 	other string
 }
 
-// missed takes the paths that the test names.
-func (g *graph) missed(looks offline.Looks, names []string, given *big.Int) (m miss) {
-	if looks.Unknown {
-		for i, edge := range g.Edges {
-			if given.Bit(i) == 0 && len(edge.Files) > 0 {
-				m.files = append(m.files, edge.Files[0])
+// add takes the looks of one run, and the paths that the test names.
+func (m *miss) add(g *graph, looks offline.Looks, names []string, lacking *big.Int) {
+	note := func(edges ...int) {
+		for _, edge := range edges {
+			if lacking.Bit(edge) == 1 && len(g.Edges[edge].Files) > 0 {
+				m.files = append(m.files, g.Edges[edge].Files[0])
 			}
 		}
-		return m
 	}
-	note := func(edge int) {
-		if given.Bit(edge) == 0 {
-			m.files = append(m.files, g.Edges[edge].Files[0])
+	if m.unsure = m.unsure || looks.Unknown || looks.Partial; looks.Unknown {
+		for edge := range g.Edges {
+			note(edge)
 		}
 	}
-	found := map[string]bool{} // the loader tries each directory in turn
+	isAbsent, found := map[offline.Path]bool{}, map[string]bool{} // the loader tries each directory in turn
+	for _, absent := range looks.Absent {
+		isAbsent[absent] = true
+	}
 	for _, looked := range looks.Paths {
 		if edge, declared := g.makerOf(string(looked)); declared {
 			note(edge)
 		}
-		found[path.Base(string(looked))] = found[path.Base(string(looked))] || !slices.Contains(looks.Absent, looked)
+		found[path.Base(string(looked))] = found[path.Base(string(looked))] || !isAbsent[looked]
 	}
 	searched := map[string]bool{} // CTest looks for a program of the system in the build directory first
 	for _, name := range names {
@@ -134,29 +148,15 @@ func (g *graph) missed(looks offline.Looks, names []string, given *big.Int) (m m
 			searched[path.Base(name)], searched[path.Base(name)+".exe"] = true, true
 		}
 	}
-	var others []string
-	for _, dir := range looks.Listed {
-		for _, edge := range g.fillers[string(dir)] {
-			note(edge)
-		}
-		if step.Within(string(dir), g.BuildDir) && !unbidden().MatchString(string(dir)) {
-			others = append(others, string(dir))
-		}
-	}
-	for _, absent := range looks.Absent {
-		name := string(absent)
-		if !step.Within(name, g.BuildDir) && !step.Within(name, project.Sources) || unbidden().MatchString(name) ||
-			searched[path.Base(name)] || strings.HasSuffix(name, ".so") && found[path.Base(name)] {
+	for i, looked := range slices.Concat(looks.Listed, looks.New) {
+		name, isListed := string(looked), i < len(looks.Listed)
+		isTools := unbidden().MatchString(name) ||
+			isAbsent[looked] && (searched[path.Base(name)] || strings.HasSuffix(name, ".so") && found[path.Base(name)])
+		if note(g.fillers[name]...); isTools || !step.Within(name, g.BuildDir) && !step.Within(name, project.Sources) {
 			continue
 		}
-		for _, edge := range g.fillers[name] {
-			note(edge)
+		if m.unsure = true; isAbsent[looked] || isListed && step.Within(name, g.BuildDir) {
+			m.other = max(m.other, name)
 		}
-		others = append(others, name)
 	}
-	if len(others) > 0 && without(g.custom, given).Sign() != 0 {
-		m.other = slices.Min(others)
-	}
-	slices.Sort(m.files)
-	return m
 }

@@ -1,8 +1,10 @@
 // Package testplan decides which builds "quarry test" needs for a CMake or Meson project. It does no I/O.
 //
 // A recipe cannot go on past a failed input, so the plan goes in rounds, each one build. The first gets the graph of
-// the edges, and the second the list of tests. In the third, each test runs over the edges that it names. One that has
-// looked for the file of another edge runs again in a further round, with that edge. See journal/daily-tests.md.
+// the edges, and the second the list of tests. In the third, each test runs over its whole tree: all of "all" that can
+// be built, and its own programs. If the user has chosen some tests, each first gets only the edges that it names. Its
+// verdict then counts only if it has looked at nothing that the whole tree could have otherwise. Or else it runs again
+// in a further round. See journal/daily-tests.md.
 package testplan
 
 import (
@@ -29,7 +31,7 @@ type Choice struct {
 	Target                 string         // if set, only the tests that name it
 	Attempts, Runs, Shards int            // 0 if not given
 	Nonce                  string         // makes the steps of Runs new
-	// OneRound gives each test all edges, so that one build has the verdict.
+	// OneRound gives each test its whole tree, so that one build has the verdict.
 	OneRound bool
 }
 
@@ -53,21 +55,21 @@ type Step struct {
 	JUnit, Looks []byte // its reports
 }
 
-// looks are unknown without their report. But a run that was ended, as at its timeout, fails whatever it has missed.
+// looks are unknown without their report.
 func (s Step) looks() (looks offline.Looks) {
 	if json.Unmarshal(s.Looks, &looks) != nil {
-		return offline.Looks{Unknown: !s.Failed}
+		// A run that was ended, as at its timeout, may have waited for a file. But a broken edge is no excuse for it.
+		return offline.Looks{Unknown: !s.Failed, Partial: true}
 	}
 	return looks
 }
 
 type test struct {
 	offline.Listed
-	misses int      // how often it has looked for more
-	wants  []string // the files that it has missed
-	// mayWant says that it has missed a path which no edge declares.
-	mayWant bool
-	other   string   // such a path, if it has missed that with all custom edges that can be built
+	misses  int      // how often it has looked for more
+	wants   []string // the declared files that it has missed
+	isWide  bool     // it needs its whole tree
+	other   string   // a path that it has missed, and that only a broken custom edge could make
 	given   *big.Int // in its last round
 	results []junit.Run
 	isDone  bool
@@ -119,7 +121,7 @@ func (p *Plan) toList() *big.Int {
 	} else if p.choice.Target != "" {
 		return p.graph.makers(p.targetFiles)
 	}
-	return p.graph.all
+	return union(p.graph.all, p.graph.extra) // CTest tells no command whose program it cannot find
 }
 
 // waitsInVain reports whether something that is wanted is held up only as a compile waits for a broken edge that it
@@ -140,30 +142,36 @@ func (p *Plan) waitsInVain() bool {
 	return meet(wanted, without(p.graph.blocked(p.broken, true), p.graph.blocked(p.broken, false)))
 }
 
-// required returns the edges without which a test has no verdict.
+// whole returns the edges of a test's whole tree, broken or not.
+func (p *Plan) whole(t *test) *big.Int {
+	if own := common(p.graph.makers(t.Needs), p.graph.extra); own.Sign() != 0 {
+		return union(p.graph.all, p.graph.withNeeds(own))
+	}
+	return p.graph.all
+}
+
+// required returns those of them without which it has no verdict.
 func (p *Plan) required(t *test) *big.Int {
 	edges := p.graph.makers(slices.Concat(t.Names, t.wants))
 	if t.other != "" {
-		return union(edges, p.graph.custom)
+		edges = union(edges, p.graph.custom)
 	}
-	return edges
+	return common(edges, p.whole(t))
 }
 
-// wanted returns the edges that a test gets if they can be built.
+// wanted returns those that it gets if they can be built.
 func (p *Plan) wanted(t *test) *big.Int {
-	if t.Builds || t.misses > 1 || p.choice.OneRound {
-		return p.graph.all
+	if t.isWide {
+		return p.whole(t)
 	}
-	edges := union(p.required(t), p.toList())
-	if t.mayWant {
-		return union(edges, p.graph.custom)
-	}
-	return union(edges, p.changers())
+	return common(union(p.required(t), union(p.toList(), p.changers())), p.whole(t))
 }
 
 // changers returns the custom edges. Unlike a compile or a link, those can change any file that is there, even the list
 // of tests, and no look would show that.
-func (p *Plan) changers() *big.Int { return without(p.graph.custom, p.graph.listing) }
+func (p *Plan) changers() *big.Int {
+	return without(common(p.graph.custom, p.graph.all), p.graph.listing)
+}
 
 func (p *Plan) nextTests() *Round {
 	round, blocked := &Round{RunsTests: true}, p.graph.blocked(p.broken, true)
@@ -202,7 +210,8 @@ func (p *Plan) whyNotBuilt(t *test, required *big.Int) string {
 			failed = append(failed, edge.Name)
 		}
 	}
-	if t.other != "" && !meet(p.graph.makers(slices.Concat(t.Names, t.wants)), p.graph.blocked(p.broken, true)) {
+	declared := common(p.graph.makers(slices.Concat(t.Names, t.wants)), required)
+	if t.other != "" && !meet(declared, p.graph.blocked(p.broken, true)) {
 		return fmt.Sprintf("it looks for %s, which a command may make that needs %s, and that has failed", t.other, failed[0])
 	}
 	return fmt.Sprintf("it needs %s, which has failed", failed[0])
@@ -245,12 +254,13 @@ func (p *Plan) Take(o Outcome) (void []string, err error) {
 
 func (p *Plan) choose(list []offline.Listed) {
 	p.names = []string{}
+	isChosen := p.choice.Pattern != nil || p.choice.Target != ""
 	isTarget := func(file string) bool { return slices.Contains(p.targetFiles, file) }
 	for _, listed := range list {
 		p.names = append(p.names, listed.Declared)
 		if p.matches(listed) &&
 			(p.choice.Target == "" || slices.ContainsFunc(listed.Names, isTarget)) {
-			p.tests = append(p.tests, &test{Listed: listed})
+			p.tests = append(p.tests, &test{Listed: listed, isWide: !isChosen || listed.Builds || p.choice.OneRound})
 		}
 	}
 }
@@ -261,7 +271,7 @@ func (p *Plan) matches(t offline.Listed) bool {
 }
 
 func (p *Plan) judge(o Outcome) (void []string) {
-	blocked, everything := p.graph.blocked(p.broken, true), p.graph.all
+	blocked := p.graph.blocked(p.broken, true)
 	for _, t := range p.running {
 		if meet(t.given, blocked) {
 			continue
@@ -269,6 +279,7 @@ func (p *Plan) judge(o Outcome) (void []string) {
 		var results []junit.Run
 		var steps []string
 		var missed miss
+		lacking := without(p.whole(t), t.given)
 		for _, r := range p.runsOf(t) {
 			name := offline.TestStepName(r.name)
 			s, ended := o.Steps[name]
@@ -278,21 +289,22 @@ func (p *Plan) judge(o Outcome) (void []string) {
 			} else if s.Failed || s.JUnit != nil || r.shard == 0 { // or else the program has no shards
 				results = append(results, ResultOf(t.Declared, r.name, s))
 			}
-			if t.given.Cmp(everything) != 0 {
-				m := p.graph.missed(s.looks(), t.Names, t.given)
-				missed.files, missed.other = append(missed.files, m.files...), max(missed.other, m.other)
+			if lacking.Sign() != 0 {
+				missed.add(p.graph, s.looks(), t.Names, lacking)
 			}
 		}
-		if missed.files == nil && missed.other == "" {
+		switch {
+		case missed.files != nil: // which may be all that it lacks
+			t.wants, t.isWide = append(t.wants, missed.files...), t.isWide || t.misses > 0
+		case missed.unsure && without(lacking, blocked).Sign() != 0:
+			t.isWide = true
+		case missed.other != "" && meet(lacking, p.graph.custom):
+			t.other = missed.other
+		default:
 			t.end(results...)
 			continue
 		}
-		void, t.misses, t.wants = append(void, steps...), t.misses+1, append(t.wants, missed.files...)
-		if missed.files == nil { // or else those may be all that it lacks
-			if t.mayWant = true; without(without(p.graph.custom, blocked), t.given).Sign() == 0 {
-				t.other = missed.other
-			}
-		}
+		void, t.misses = append(void, steps...), t.misses+1
 	}
 	return void
 }
@@ -323,7 +335,7 @@ func (p *Plan) MayLackTests() bool {
 	if p.graph == nil || p.names == nil {
 		return false
 	}
-	lacking := new(big.Int).And(p.toList(), p.graph.blocked(p.broken, true))
+	lacking := common(p.toList(), p.graph.blocked(p.broken, true))
 	if lacking.Sign() == 0 || p.choice.Pattern == nil {
 		return lacking.Sign() != 0
 	}

@@ -54,7 +54,7 @@ func (t *trace) examineConduct() bool {
 	case t.now.number == unix.SYS_SECCOMP:
 		t.hinder()
 	case t.isRecall():
-		t.tellAccesses()
+		t.answerRecall()
 	default:
 		t.noteSender()
 		return false

@@ -110,6 +110,9 @@ func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
 		return
 	}
 	key := string(t.key)
+	if len(t.mark) > 0 && bytes.HasSuffix(t.key, t.mark) {
+		t.forget(nil)
+	}
 	end := t.walk(key[head:], follow)
 	if end.throughProc {
 		t.noteName([]byte(end.path))

@@ -6,6 +6,7 @@ package tracer
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,27 @@ func Recall() ([]Access, bool) {
 	}
 }
 
+// The questions, in the register after Pass.
+const (
+	recalling = iota
+	forgetting
+)
+
+// Forget has Recall tell of each access again when it is repeated, from now on, and once more from the next look at a
+// path that ends with mark. That is absolute, and must not exist. It reports false if no tracer has understood.
+func Forget(mark string) bool { return tell(forgetting, mark) }
+
+// tell passes no buffer, so a tracer that knows only Recall lets the call fail.
+func tell(question uintptr, path string) bool {
+	text := append([]byte(path), 0)
+	for {
+		_, _, errno := unix.Syscall6(unix.SYS_LISTXATTR, uintptr(unsafe.Pointer(&text[0])), 0, 0, Pass, question, 0)
+		if errno != unix.EINTR {
+			return errno == 0
+		}
+	}
+}
+
 func decodeAccesses(text []byte) (accesses []Access) {
 	for len(text) > 0 {
 		path, rest, _ := bytes.Cut(text[3:], []byte{0})
@@ -46,6 +68,22 @@ func decodeAccesses(text []byte) (accesses []Access) {
 
 func (t *trace) isRecall() bool {
 	return t.now.number == unix.SYS_LISTXATTR && t.argument(4) == Pass && t.watcher == nil
+}
+
+func (t *trace) answerRecall() {
+	switch t.argument(5) {
+	case recalling:
+		t.tellAccesses()
+	case forgetting:
+		t.forget(slices.Clone(t.readText(t.argument(1))))
+		t.answered = true
+	}
+}
+
+func (t *trace) forget(mark []byte) {
+	clear(t.recorded)
+	clear(t.settled)
+	t.mark = mark
 }
 
 // tellAccesses answers Recall. If it cannot, the call goes on.

@@ -78,6 +78,7 @@ type trace struct {
 	recorded map[Access]bool
 	settled  map[string]bool // keys of the look-ups whose repetition tells nothing new
 	found    map[string]bool // the report's System
+	mark     []byte          // see Forget
 	key      []byte
 	text     [unix.PathMax]byte // from the step's memory
 	target   [unix.PathMax]byte // of a link

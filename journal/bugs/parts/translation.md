@@ -57,3 +57,5 @@
 | [One build tries the URLs of only one fetch of a file](../two-lists-in-one-build.md) | fixed |
 | [A Go source that is a link out of the project](../go-link-out-of-the-project.md) | refused by name |
 | [A translated `make` replaces a program that was edited by hand](../translation-edited-program.md) | |
+| [A test passed without a file that it had looked for](../test-lacked-a-file.md) | It gets all of `all`, or proves that it needs less. |
+| [`quarry test` ran a command that nobody had asked for](../test-ran-an-unasked-command.md) | Outside `all`, a test gets only its own programs. |
