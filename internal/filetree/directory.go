@@ -25,6 +25,9 @@ type scan struct {
 	entries    []content.Entry
 	parts      join
 
+	mark  mark   // before it was listed
+	marks []mark // of its files before they were read, in the places that its entries then had
+
 	id        FileID
 	directory *content.Directory // nil after an error
 	earlier   *scan              // in the Scanner's list of finished ones
@@ -71,6 +74,7 @@ func (s *Scanner) begin(r *reader, d *scan, fd int) error {
 		return err
 	}
 	d.id = FileID{uint64(stat.Dev), stat.Ino} //nolint:unconvert // The device is narrower on macOS.
+	d.mark = markOfStat(&stat)
 	members, hasGit, err := r.list(fd, d.at, s.options.HeedGit)
 	if members = sortedEntries(members); err != nil || s.putAside(r.pool, d, members, hasGit) {
 		return err
@@ -83,7 +87,7 @@ func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) erro
 	if err := refuseSpecial(d.at, members); err != nil {
 		return err
 	}
-	d.entries = members
+	d.entries, d.marks = members, make([]mark, len(members))
 	for i := range d.entries {
 		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
 			d.parts.expect(1)
@@ -97,14 +101,14 @@ func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) erro
 	for first := filesPerJob; first < len(d.entries); first += filesPerJob {
 		d.parts.expect(1)
 		r.pool.add(func(r *reader) {
-			d.parts.report(first, r.inDirectory(d.at, func(fd int) error { return r.readMembers(fd, d.at, batchAt(d.entries, first)) }))
+			d.parts.report(first, r.inDirectory(d.at, func(fd int) error { return r.readBatch(fd, d, first) }))
 		})
 	}
-	return r.readMembers(fd, d.at, batchAt(d.entries, 0))
+	return r.readBatch(fd, d, 0)
 }
 
-func batchAt(entries []content.Entry, first int) []content.Entry {
-	return entries[first:min(first+filesPerJob, len(entries))]
+func (r *reader) readBatch(fd int, d *scan, first int) error {
+	return r.readMembers(fd, d.at, d.entries[first:min(first+filesPerJob, len(d.entries))], d.marks[first:])
 }
 
 func (s *Scanner) complete(d *scan, err error) {

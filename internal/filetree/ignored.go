@@ -64,12 +64,17 @@ func (s *Scanner) putAside(c *pool, d *scan, members []content.Entry, hasGit boo
 		}
 		return false
 	}
-	if isNewCheckout := hasGit && (d.checkout == nil || d.checkout.Top != d.at.path); !isNewCheckout {
+	mayBeTop := hasGit || d.at.path == s.namedTop
+	if isNewCheckout := mayBeTop && (d.checkout == nil || d.checkout.Top != d.at.path); !isNewCheckout {
 		if d.checkout == nil {
 			return false
 		}
 		listing := d.checkout.Below(d.at.path)
-		if !slices.ContainsFunc(members, func(m content.Entry) bool { return !listing.Tracks(m.Name) }) {
+		isUntracked := func(m content.Entry) bool {
+			return m.Kind == content.KindDirectory && !listing.Tracks(m.Name) ||
+				m.Kind != content.KindDirectory && !listing.Has(m.Name)
+		}
+		if !slices.ContainsFunc(members, isUntracked) {
 			return false
 		}
 		for _, m := range members {
@@ -94,7 +99,7 @@ func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
 	}
 	var dirs, paths []string
 	for _, named := range asked.named {
-		dirs = append(dirs, named.at.path)
+		dirs, s.namedTop = append(dirs, named.at.path), s.checkouts.NamedTop()
 	}
 	whole, err := s.checkouts.IgnoredDirectories(ctx, dirs)
 	if err != nil {

@@ -46,6 +46,8 @@ func TestWhatGitIgnoresIsLeftOut(t *testing.T) {
 		{"names that sort between a directory and its files", begin +
 			`put a.log/x a.log-1.log a.log.log; git add -f a.log/x a.log-1.log`,
 			".", "a.log-1.log a.log/x", "a.log.log"},
+		{"in the place of tracked directories", begin + `put a a.log/a d/b.log/b d/c; git add -f .; rm -r a.log d/b.log
+			put a.log; ln -s c d/b.log`, ".", "a d/c", "a.log d/b.log"},
 		{"nested rules", begin + `put s/a.log s/b.log s/t/x x; printf '!a.log\r\nx\r\n' >s/.gitignore`, ".", "s/a.log x",
 			"s/b.log s/t/x"},
 		{"rules above the named directory", begin + `put s/t/a s/t/a.log`, "s/t", "a", "s/t/a.log"},

@@ -36,6 +36,9 @@ func (s *Scanner) Locate(_ context.Context, path string) (string, error) {
 		}
 		return "", &seal.PathError{Err: suggest(path, err)}
 	}
+	if name != filepath.Clean(path) {
+		s.checkouts.NoteSpelling(path)
+	}
 	return name, nil
 }
 
@@ -128,12 +131,12 @@ func (res *resolution) batch(r *reader, first int) (int, error) {
 		path := res.paths[i]
 		var err error
 		var known bool
-		if res.nodes[i], known = r.pool.stats.recall(unix.AT_FDCWD, path, 0); !known {
+		if res.nodes[i], _, known = r.pool.stats.recall(unix.AT_FDCWD, path, 0); !known {
 			var fd int
 			if fd, err = r.open(unix.AT_FDCWD, path, 0); isAbsent(err) {
 				return i, &seal.PathError{Index: i, Err: err}
 			} else if err == nil {
-				res.nodes[i], err = r.consume(fd)
+				res.nodes[i], _, err = r.consume(fd)
 			}
 		}
 		switch {

@@ -37,8 +37,12 @@ var checkoutKinds = map[string]string{
 	"worktree below .git":     `cd origin; git worktree add -q .git/wt/w; cd .git/wt/w`,
 	"worktree of a bare .git": `git clone -q --bare origin p/.git; git -C p/.git worktree add -q w; cd p/.git/w`,
 	"sparse worktree":         `cd origin; git worktree add -q .git/w; cd .git/w; git sparse-checkout set --no-cone /a/`,
-	"clone below .git":        `git clone -q origin origin/.git/c; cd origin/.git/c`,
-	"submodule":               `git init -q s; cd s; git submodule -q add ../origin m; cd m`,
+	"worktree with a link":    `git -C origin worktree add -q ../w; cd w; r=$(git rev-parse --git-dir); ln -sf "$r" .git`,
+	"with files for directories": `git clone -q origin c; cd c; rm -f b/.env b/x.log a/m.o a/é
+		put b/.env/a b/x.log/a a/m.o/a a/é/a; git add -f .; rm -r b/.env b/x.log a/m.o a/é
+		put b/.env b/x.log a/m.o a/é`,
+	"clone below .git": `git clone -q origin origin/.git/c; cd origin/.git/c`,
+	"submodule":        `git init -q s; cd s; git submodule -q add ../origin m; cd m`,
 	"sparse submodule": `git init -q s; cd s; git submodule -q add ../origin m; cd m
 		git sparse-checkout set --no-cone /a/`,
 	"inside another": `git init -q; echo '*' >.gitignore; git clone -q origin c; cd c`,
@@ -85,7 +89,7 @@ func gitsOwnList(t *testing.T, dir string) (names []string) {
 			names = append(names, name)
 		}
 	}
-	return slices.Sorted(slices.Values(names))
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 func TestSourcesAreGitsOwnListInRandomCheckouts(t *testing.T) {

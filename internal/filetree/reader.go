@@ -46,9 +46,9 @@ func (r *reader) open(directory int, path string, flags int) (int, error) {
 // errOnItsWay says that a file is not in memory, and that the disk has been asked for it.
 var errOnItsWay = errors.New("on its way")
 
-// readMembers fills in the files and links among entries, which hold a name and a kind.
+// readMembers fills in the files and links among entries, which hold a name and a kind, and the files' marks.
 // It waits for the disk only once it has asked for all that are not in memory.
-func (r *reader) readMembers(directory int, parent location, entries []content.Entry) error {
+func (r *reader) readMembers(directory int, parent location, entries []content.Entry, marks []mark) error {
 	defer func() { r.hasty = false }()
 	for _, r.hasty = range [...]bool{true, false} {
 		for i := range entries {
@@ -56,12 +56,12 @@ func (r *reader) readMembers(directory int, parent location, entries []content.E
 			if entry.Kind == content.KindDirectory || entry.Node != (content.Node{Kind: entry.Kind}) {
 				continue
 			}
-			node, err := r.readMember(directory, entry)
+			node, marked, err := r.readMember(directory, entry)
 			if err == nil && node.Kind != entry.Kind {
 				err = errChanged
 			}
 			if err == nil {
-				entry.Node = node
+				entry.Node, marks[i] = node, marked
 			} else if !r.hasty { // so the first bad entry is the one reported, whatever is in memory
 				return explain(parent.child(entry.Name), err)
 			}
@@ -70,46 +70,46 @@ func (r *reader) readMembers(directory int, parent location, entries []content.E
 	return nil
 }
 
-func (r *reader) readMember(directory int, entry *content.Entry) (content.Node, error) {
+func (r *reader) readMember(directory int, entry *content.Entry) (content.Node, mark, error) {
 	if entry.Kind == content.KindLink {
 		n, err := uninterrupted(func() (int, error) { return unix.Readlinkat(directory, entry.Name, r.buffer) })
 		if err != nil {
-			return content.Node{}, err
+			return content.Node{}, 0, err
 		}
-		return content.Link(string(r.buffer[:n])), nil
+		return content.Link(string(r.buffer[:n])), 0, nil
 	}
-	if node, found := r.pool.stats.recall(directory, entry.Name, unix.AT_SYMLINK_NOFOLLOW); found {
-		return node, nil
+	if node, marked, found := r.pool.stats.recall(directory, entry.Name, unix.AT_SYMLINK_NOFOLLOW); found {
+		return node, marked, nil
 	}
 	fd, err := r.open(directory, entry.Name, unix.O_NOFOLLOW)
 	if err != nil {
-		return content.Node{}, err
+		return content.Node{}, 0, err
 	}
 	return r.consume(fd)
 }
 
 // consume hashes an open file and closes it. Of a directory it gives only the kind.
-func (r *reader) consume(fd int) (content.Node, error) {
+func (r *reader) consume(fd int) (content.Node, mark, error) {
 	defer closeRead(fd)
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
-		return content.Node{}, err
+		return content.Node{}, 0, err
 	}
 	if kind, err := kindOf(&stat); kind != content.KindFile {
-		return content.Node{Kind: kind}, err
+		return content.Node{Kind: kind}, 0, err
 	}
 	if stat.Size > content.MaxBlobBytes {
-		return content.Node{}, fmt.Errorf("%w: a file may hold %d GiB", ErrTooLarge, content.MaxBlobBytes>>30)
+		return content.Node{}, 0, fmt.Errorf("%w: a file may hold %d GiB", ErrTooLarge, content.MaxBlobBytes>>30)
 	}
 	remember := r.mayRemember(fd, &stat)
 	digest, err := r.hash(fd, &stat)
 	if err != nil {
-		return content.Node{}, err
+		return content.Node{}, 0, err
 	}
 	if remember {
 		r.remember(fd, &stat, digest)
 	}
-	return fileNode(digest, stat.Size, stat.Mode), nil
+	return fileNode(digest, stat.Size, stat.Mode), markOfStat(&stat), nil
 }
 
 func fileNode[Mode uint16 | uint32](digest content.Digest, size int64, mode Mode) content.Node {

@@ -37,6 +37,7 @@ type Scanner struct {
 	// Only while no reader is at work.
 	checkouts git.Checkouts
 	leftOut   []string
+	namedTop  string // of the checkouts, for readers to see
 
 	ids map[FileID]bool // of the directories that have been read; also while gathering
 

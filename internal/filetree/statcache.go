@@ -112,24 +112,25 @@ func (c *StatCache) slot(s stamp) *int32 {
 }
 
 // recall returns the file at path if it is as it was remembered.
-func (c *StatCache) recall(directory int, path string, flags int) (node content.Node, found bool) {
+func (c *StatCache) recall(directory int, path string, flags int) (node content.Node, _ mark, found bool) {
 	if c == nil || !c.mayKnow {
-		return node, false
+		return node, 0, false
 	}
 	var stat unix.Statx_t
 	s, has := stampAt(directory, path, flags, &stat)
 	if !has {
-		return node, false
+		return node, 0, false
 	}
 	if c.loading.Wait(); len(c.records) == 0 {
-		return node, false
+		return node, 0, false
 	}
 	number := int(*c.slot(s))
 	if number == 0 {
-		return node, false
+		return node, 0, false
 	}
 	c.used[number-1].Store(true)
-	return fileNode(content.Digest(c.records[(number-1)*recordBytes+stampBytes:]), int64(stat.Size), uint32(stat.Mode)), true
+	node = fileNode(content.Digest(c.records[(number-1)*recordBytes+stampBytes:]), int64(stat.Size), uint32(stat.Mode))
+	return node, markOf(stat.Ctime.Sec, int64(stat.Ctime.Nsec), node.Size), true
 }
 
 // DatesEveryWrite reports whether a file system is known to change a file's ctime for any writer that opens it later.

@@ -82,7 +82,9 @@ func OpenStatCache(_, _ string) *StatCache { return nil }
 // Save has nothing to keep.
 func (*StatCache) Save() error { return nil }
 
-func (*StatCache) recall(int, string, int) (content.Node, bool) { return content.Node{}, false }
-func (*reader) remember(int, *unix.Stat_t, content.Digest)      {}
-func (*reader) handOver()                                       {}
-func (*reader) mayRemember(int, *unix.Stat_t) bool              { return false }
+func (*StatCache) recall(int, string, int) (content.Node, mark, bool) {
+	return content.Node{}, 0, false
+}
+func (*reader) remember(int, *unix.Stat_t, content.Digest) {}
+func (*reader) handOver()                                  {}
+func (*reader) mayRemember(int, *unix.Stat_t) bool         { return false }

@@ -16,6 +16,9 @@ import (
 type Checkout struct {
 	Top string
 
+	spelled    string // Top, as the user names it
+	repository string // if variables name it, and no .git does
+
 	index   []string // the tracked paths below Top, sorted
 	indexed bool     // index has been read, or err says why not
 	err     error
@@ -24,7 +27,9 @@ type Checkout struct {
 // Checkouts finds the checkouts around paths, and remembers them and what they track. The zero value is ready for
 // use, by one goroutine at a time.
 type Checkouts struct {
-	around map[string]*Checkout // by directory
+	around    map[string]*Checkout // by directory
+	spellings spellings
+	named     *namedTree // nil until it is known
 }
 
 // Around returns the innermost checkout that holds a directory or has it as its top, or nil. A .git is no part of its
@@ -38,9 +43,12 @@ func (all *Checkouts) Around(dir string) *Checkout {
 	if parent := path.Dir(dir); !found && parent != dir {
 		c = all.Around(parent)
 	}
-	if found {
-		c = &Checkout{Top: dir}
-	} else if err != nil && (!errors.Is(err, errAstray) || !c.hasAdopted(dir)) {
+	switch {
+	case found:
+		c = &Checkout{Top: dir, spelled: all.spellings.of(dir)}
+	case dir == all.NamedTop() && (c == nil || !all.named.isImplied):
+		c = &Checkout{Top: dir, spelled: all.spellings.of(dir), repository: all.named.repository}
+	case err != nil && (!errors.Is(err, errAstray) || !c.hasAdopted(dir)):
 		c = &Checkout{Top: dir, indexed: true, err: &UnreadableError{dir, err}}
 	}
 	if all.around == nil {
@@ -63,7 +71,7 @@ func (c *Checkout) hasAdopted(dir string) bool {
 var errAstray = errors.New("its .git leads to a repository that is out of reach")
 
 // hasRepository tells a .git that is no repository from one that is damaged, which git itself takes for the same.
-// A .git that leads elsewhere is always a repository's.
+// A .git that leads elsewhere is always a repository's. It takes all that git does, and git judges the rest.
 func hasRepository(dir string) (bool, error) {
 	repository := path.Join(dir, ".git")
 	info, err := os.Stat(repository)
@@ -90,9 +98,9 @@ func hasRepository(dir string) (bool, error) {
 		return true, nil
 	}
 	parts := 0
-	for _, name := range []string{"HEAD", "objects", "refs", "index"} {
+	for name, worth := range map[string]int{"HEAD": 1, "objects": 1, "refs": 1, "index": 1, "commondir": 2} {
 		if _, err := os.Lstat(repository + "/" + name); err == nil {
-			parts++
+			parts += worth // a worktree's commondir leads to its objects and refs
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			return false, err
 		}
@@ -118,10 +126,16 @@ func (c *Checkout) relative(name string) string {
 	return strings.TrimPrefix(name[len(c.Top):], "/")
 }
 
-// Tracks reports whether git tracks a path, or a file below it. It follows ReadIndex, and is then safe for concurrent
-// use.
+// Tracks reports whether git tracks a path, or a file below it while nothing else has taken that directory's place.
+// It follows ReadIndex, and is then safe for concurrent use.
 func (c *Checkout) Tracks(name string) bool {
-	return name == c.Top || c.Below(path.Dir(name)).Tracks(path.Base(name))
+	if name == c.Top || c.Below(path.Dir(name)).Has(path.Base(name)) {
+		return true
+	} else if len(c.Below(name).paths) == 0 {
+		return false
+	}
+	info, err := os.Lstat(name)
+	return err != nil || info.IsDir()
 }
 
 // A Listing is the part of an index that lies below one directory. It serves one goroutine.
@@ -142,19 +156,27 @@ func (c *Checkout) Below(dir string) *Listing {
 	return &Listing{paths: c.index[first:end], prefix: len(dir) + 1}
 }
 
-// Tracks reports whether git tracks a member of the directory, or a file below that. It is quickest for names in their
-// order.
-func (l *Listing) Tracks(name string) bool {
+// Has reports whether the index has a member of the directory itself. It is quickest for names in their order.
+func (l *Listing) Has(name string) bool {
 	if l.next < len(l.paths) && l.paths[l.next][l.prefix:] == name {
 		l.next++
 		return true
 	}
-	compare := func(path, name string) int { return strings.Compare(path[l.prefix:], name) }
-	if at, found := slices.BinarySearchFunc(l.paths, name, compare); found {
+	at, found := slices.BinarySearchFunc(l.paths, name, l.compare)
+	if found {
 		l.next = at + 1
+	}
+	return found
+}
+
+func (l *Listing) compare(path, name string) int { return strings.Compare(path[l.prefix:], name) }
+
+// Tracks is Has for a member that is a directory, in which git may track a file.
+func (l *Listing) Tracks(name string) bool {
+	if l.Has(name) {
 		return true
 	}
-	next, _ := slices.BinarySearchFunc(l.paths, name+"/", compare)
+	next, _ := slices.BinarySearchFunc(l.paths, name+"/", l.compare)
 	return next < len(l.paths) && strings.HasPrefix(l.paths[next][l.prefix:], name+"/")
 }
 

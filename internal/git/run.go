@@ -51,11 +51,15 @@ func (c *Checkout) runOn(ctx context.Context, index, input string, arguments ...
 	}
 	command := exec.CommandContext(ctx, "git", append(own, arguments...)...)
 	var output, messages bytes.Buffer
-	command.Dir, command.Stdin, command.Stdout, command.Stderr = c.Top, strings.NewReader(input), &output, &messages
+	command.Dir = cmp.Or(c.spelled, c.Top) // which is also its $PWD
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &output, &messages
 	command.Env = append(slices.DeleteFunc(command.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(foreignVariables, name)
 	}), "LC_ALL=C", "GIT_CEILING_DIRECTORIES="+path.Dir(c.Top))
+	if c.repository != "" {
+		command.Env = append(command.Env, "GIT_DIR="+c.repository)
+	}
 	if index != "" {
 		command.Env = append(command.Env, "GIT_INDEX_FILE="+index)
 	}

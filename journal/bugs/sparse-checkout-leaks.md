@@ -15,4 +15,4 @@ With the scratch index only a name that matches the absent `.gitignore` itself, 
 
 **Cost.** One `lstat` for each tracked `.gitignore` above an untracked path. Where one is absent, three more runs of git for each round of questions.
 
-**Tests.** `TestSourcesAreGitsOwnListInRandomCheckouts` compares with `git ls-files` in 22 kinds of checkout, with random rules and files. `TestANameThatGitWouldTakeForAbsentRulesIsRefused`.
+**Tests.** `TestSourcesAreGitsOwnListInRandomCheckouts` compares with `git ls-files` in over twenty kinds of checkout, with random rules and files. `TestANameThatGitWouldTakeForAbsentRulesIsRefused`.

@@ -90,8 +90,8 @@ func isOfEarlierInit(data []byte) bool {
 	return false
 }
 
-// Resolve asks git after it has read the files. So an edit in between can make a clean tree count as dirty, and never
-// the reverse.
+// Resolve asks git after it has read the files. If those or the commit have changed by the time it has answered, the
+// error is a *content.ChangedError.
 func (f *answeringFiles) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
 	type project struct{ dir, commit string }
 	projects := map[int]project{}
@@ -128,6 +128,11 @@ func (f *answeringFiles) Resolve(ctx context.Context, paths []string) ([]content
 			return nil, err
 		} else if commit != p.commit {
 			return nil, &content.ChangedError{Origin: p.dir}
+		} else if f.unasking {
+			continue
+		}
+		if err := f.scanner.Recheck(ctx, p.dir); err != nil {
+			return nil, err
 		}
 	}
 	return nodes, nil

@@ -75,3 +75,5 @@
 | [`quarry test` passed on a mix of two branches](../test-mixed-two-snapshots.md) | each round sealed the sources again |
 | [A few slow readers stopped everybody's listings](../slow-readers-hold-listings.md) | A list waits for its reader on disk. |
 | [A question that waited its turn for a minute failed](../questions-give-up-in-line.md) | The leader says that the call is in line. |
+| [Git was asked otherwise than in the user's shell](../git-in-the-users-shell.md) | It gets the user's name for the checkout, and the variables that name one. |
+| [An edit that was undone during a scan got a clean version](../stash-during-a-scan.md) | The files are looked at again after git has answered. |

@@ -1,0 +1,56 @@
+package filetree_test
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/git"
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
+	const linked = `mkdir -p disk/work; ln -s disk/work work; git init -q work/app; put work/app/d/a work/app/d/.env
+		echo .env >rules; git config -f included core.excludesFile "$PWD/rules"
+		git config -f settings "includeIf.gitdir:$PWD/work/.path" "$PWD/included"`
+	const apart = `git init -q --bare r.git; put w/d/a w/d/.env; echo .env >w/.gitignore`
+	const inHook = `git init -q w; put w/d/a w/d/.env; echo /d/.env >w/.gitignore`
+	for _, c := range []struct{ name, script, in, variables, named, want string }{
+		{"behind a link", linked, "work/app", "", ".", "d/a"},
+		{"deep behind a link", linked, "work/app/d", "", ".", "a"},
+		{"named through a link", linked, ".", "", "work/app", "d/a"},
+		{"named by variables", apart, "w", "GIT_DIR=../r.git GIT_WORK_TREE=.", "d", "a"},
+		{"named by GIT_DIR alone", `git init -q r; ` + apart, "w", "GIT_DIR=../r/.git", ".", "d/a"},
+		{"named by core.worktree", `git init -q r; git -C r config core.worktree ../../w; ` + apart,
+			"w/d", "GIT_DIR=../../r/.git", ".", "a"},
+		{"below the named directory", `git init -q --bare r.git; put p/w/a p/w/.env; echo .env >p/w/.gitignore`,
+			".", "GIT_DIR=r.git GIT_WORK_TREE=p/w", "p", "w/a"},
+		{"in a hook that has changed its directory", inHook, "w/d", "GIT_DIR=../.git", ".", "a"},
+		{"in the hook of a bare repository", apart, "w", "GIT_DIR=.", "d", ".env a"},
+		{"named, and out of reach", apart, "w", "GIT_DIR=../away GIT_WORK_TREE=.", "d", "refused"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			root := testkit.GitScript(t, c.script)
+			t.Chdir(strings.TrimSuffix(root+"/"+c.in, "/."))
+			t.Setenv("GIT_CONFIG_GLOBAL", root+"/settings")
+			t.Setenv("XDG_CONFIG_HOME", os.DevNull)
+			for variable := range strings.FieldsSeq(c.variables) {
+				name, value, _ := strings.Cut(variable, "=")
+				t.Setenv(name, value)
+			}
+			bundle, got := new(content.Bundle), "refused"
+			nodes, err := filetree.NewScanner(bundle, filetree.Options{HeedGit: true}).Resolve(t.Context(), []string{c.named})
+			if _, refused := errors.AsType[*git.UnreadableError](err); !refused {
+				succeed(t, err)
+				got = strings.Join(slices.Sorted(slices.Values(namesIn(t, bundle, nodes[0], ""))), " ")
+			}
+			if got != c.want {
+				t.Errorf("got %q (%v), want %q", got, err, c.want)
+			}
+		})
+	}
+}
