@@ -115,7 +115,11 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		if fault := report.GetFault(); fault != nil && fault.GetCause() != wire.Fault_CAUSE_BUILDER {
 			logDropped(lease, attempt, fault)
 		}
-		whileLeased(func() { b.table.Finish(name, report) })()
+		whileLeased(func() {
+			if b.table.Finish(name, report); report.GetFailure() != nil { // its build may just be ending for another step
+				b.keepLog(j)
+			}
+		})()
 		if err != nil {
 			return // the report says all, and the disk may be needed before a leader answers
 		}

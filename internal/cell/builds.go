@@ -104,6 +104,7 @@ func (c *Cell) retire(id string) {
 	}
 	c.builds.accounts[id] = account{ended: c.now, BuildReply: message.BuildReply{
 		Steps: c.dispatcher.OnBuilders(id), Timing: proto.CloneOf(c.dispatcher.Timing(id)),
+		Retrying: c.dispatcher.Retrying(id), Unsure: b.wantsPending || c.mayYetLocate(id),
 	}}
 	if g := groupOf(b.record); c.builds.latest[g] == b {
 		delete(c.builds.latest, g)

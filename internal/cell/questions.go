@@ -36,7 +36,9 @@ func (o *Owner) reply(serial uint64, reply message.BuildReply) {
 func (c *Cell) takeQuestion(o *Owner, question message.Numbered[message.BuildQuestion]) {
 	switch asked := question.Body; {
 	case asked.Topic == message.Account:
-		o.reply(question.Serial, c.builds.accounts[asked.Build].BuildReply)
+		account, known := c.builds.accounts[asked.Build]
+		account.Unsure = account.Unsure || !known
+		o.reply(question.Serial, account.BuildReply)
 	case asked.Topic == message.Excerpt && c.dispatcher.Fleet.Named(asked.Builder) != nil:
 		// A builder may still answer a question of an earlier epoch.
 		number := xxhash.Sum64(fmt.Append(nil, c.config.Epoch, c.builders.nextSerial()))

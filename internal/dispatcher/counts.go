@@ -13,6 +13,7 @@ type runCounts struct {
 	route                    route.Key
 	stops, failed, handBacks int
 	failedOn                 []string
+	latest                   []step.FailedAttempt // the last, if it was in this epoch. The ledger has the others
 }
 
 func (t runCounts) isZero() bool { return t.stops+t.failed+t.handBacks == 0 }
@@ -33,7 +34,10 @@ func inheritCounts(config Config) counts {
 		if config.Routes.CellOf(key, id) != config.Cell {
 			continue
 		}
-		c.of[id] = runCounts{key, int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks()), row.GetFailedOn()}
+		c.of[id] = runCounts{
+			route: key, stops: int(row.GetTimes()), failed: int(row.GetFailedRuns()), handBacks: int(row.GetHandBacks()),
+			failedOn: row.GetFailedOn(),
+		}
 		c.inherited = append(c.inherited, id)
 	}
 	return c
@@ -41,17 +45,42 @@ func inheritCounts(config Config) counts {
 
 // noteCounts takes a task's failed runs and hand-backs, and some more stops. proposeCounts must follow.
 func (bd *board) noteCounts(t *task, stops int) {
-	bd.counts.of[t.id] = runCounts{bd.routeOf(t), bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn}
+	bd.counts.of[t.id] = runCounts{
+		bd.routeOf(t), bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn, t.latestFailedAttempt(),
+	}
 	if t.spec == nil {
 		bd.counts.inherited = append(bd.counts.inherited, t.id)
 	}
 }
 
+func (t *task) latestFailedAttempt() []step.FailedAttempt {
+	if t.run == nil || len(t.run.Failed) == 0 || t.run.Failed[len(t.run.Failed)-1].Number != t.failed {
+		return nil
+	}
+	return t.run.Failed[len(t.run.Failed)-1:]
+}
+
+// Retrying returns the unfinished steps of a build that have had a failed attempt. It is for a build that is ending.
+func (bd *board) Retrying(buildID string) (steps []step.ID) {
+	if b := bd.builds[buildID]; b != nil && len(bd.counts.of) > 0 {
+		for _, t := range b.allTasks() {
+			if t.state != ended && t.failed > 0 {
+				steps = append(steps, t.id)
+			}
+		}
+	}
+	return steps
+}
+
 func (bd *board) proposeCounts(id step.ID) (proposal uint64) {
 	c := bd.counts.of[id]
+	if late := bd.takeover.failures[taskKey{id: id}]; late.Failure != nil && c.isZero() {
+		c.latest = []step.FailedAttempt{late.AsAttempt()} // an inherited build may yet ask for another attempt
+	}
 	row := &wire.StepStopped{
 		Id: id[:], Times: uint32(c.stops), FailedRuns: uint32(c.failed), HandBacks: uint32(c.handBacks),
 		FailedOn: c.failedOn, Route: uint64(c.route),
+		FailedAttempts: wire.FromFailedAttempts(c.latest),
 	}
 	bd.propose(&wire.Fact{Proposal: bd.nextSerial(), Kind: &wire.Fact_StepStopped{StepStopped: row}})
 	return bd.serial

@@ -55,3 +55,10 @@ func TestABuildRetainsWhatItsFailuresLeftBeforeItWaits(t *testing.T) {
 		answer.Failure = &step.Failure{Name: step.StepFailed, ID: answer.ID, Log: log.Ref, Reports: reports.Ref}
 	}, log, reports, report)
 }
+
+func TestABuildRetainsTheLogsOfFailedAttemptsThoughTheirEntryIsNew(t *testing.T) {
+	log := model.File("the first attempt's")
+	expectKeptWhileWaiting(t, func(answer *step.Answer) {
+		answer.Entry.FailedAttempts = []step.FailedAttempt{{Number: 1, Log: log.Ref}}
+	}, log)
+}

@@ -37,12 +37,13 @@ const (
 	Steps
 	// Obstacles asks for those and Obstacles.
 	Obstacles
-	// Account asks for the Steps and Timing with which a build has just ended.
+	// Account asks for the Steps, Retrying, Unsure and Timing with which a build has just ended.
 	Account
 	// Location asks for the Builder and Lease of a step that is running.
 	Location
 	// Excerpt has the cell ask a builder what a step has printed. Without an answer in time, the reply is empty.
 	// With a Step in place of a Lease, it asks for the end of that, even if the step has just been stopped.
+	// With neither, it asks for which steps the builder has such an answer.
 	Excerpt
 )
 
@@ -53,7 +54,9 @@ type BuildReply struct {
 	Steps     []Running // those steps; each cell's oldest first
 	Obstacles []*wire.Wait
 
-	Timing *wire.Timing // where builders spent their time on the steps that ran at its turn
+	Timing   *wire.Timing // where builders spent their time on the steps that ran at its turn
+	Retrying []step.ID    // the unfinished steps that have had a failed attempt
+	Unsure   bool         // the epoch is too new, or the build's end too long ago, for Steps and Retrying to have them all
 
 	Builder string
 	Lease   *wire.LeaseName
@@ -64,6 +67,7 @@ type BuildReply struct {
 func (r *BuildReply) Add(other BuildReply) {
 	r.Running, r.Storing = r.Running+other.Running, r.Storing+other.Storing
 	r.Steps, r.Obstacles = append(r.Steps, other.Steps...), append(r.Obstacles, other.Obstacles...)
+	r.Retrying, r.Unsure = append(r.Retrying, other.Retrying...), r.Unsure || other.Unsure
 	if other.Timing != nil { // which the cell may give to others too
 		r.Timing = cmp.Or(r.Timing, new(wire.Timing))
 		r.Timing.Add(other.Timing)

@@ -147,6 +147,7 @@ func FromReply(numbered Numbered[BuildReply]) *wire.CellReply {
 	reply := &wire.CellReply{
 		Serial: numbered.Serial, Running: int64(r.Running), Storing: int64(r.Storing), Obstacles: r.Obstacles,
 		Timing: r.Timing, Builder: r.Builder, Lease: r.Lease, Excerpt: r.Excerpt,
+		Retrying: wire.FromDigests(r.Retrying), Unsure: r.Unsure,
 	}
 	for _, s := range r.Steps {
 		reply.Steps = append(reply.Steps, &wire.RunningStep{
@@ -161,6 +162,7 @@ func ToReply(r *wire.CellReply) Numbered[BuildReply] {
 	reply := BuildReply{
 		Running: int(r.GetRunning()), Storing: int(r.GetStoring()), Obstacles: r.GetObstacles(), Timing: r.GetTiming(),
 		Builder: r.GetBuilder(), Lease: r.GetLease(), Excerpt: r.GetExcerpt(),
+		Retrying: wire.ToDigests(r.GetRetrying()), Unsure: r.GetUnsure(),
 	}
 	for _, s := range r.GetSteps() {
 		running := Running{ID: wire.ToDigest(s.GetId()), Name: string(s.GetName()), Storing: s.GetStoring(), Overdue: s.GetOverdue()}

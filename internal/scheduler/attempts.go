@@ -17,13 +17,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// The logs of a step's failed attempts, and of a step that its build's end has stopped, belong to no entry and no
-// failure. The build's timings name them. See journal/logs-of-attempts.md.
+// This file finds the logs of a step's failed attempts, and of a step that its build's end has stopped. The ledger
+// names them: see journal/logs-of-attempts.md. Before protocol 11, only the build's timings did.
 
-// mostStoppedLogs are kept for a build: those of the steps that had run longest, among which is any that hung.
-const mostStoppedLogs = 32
-
-// keepStoppedLogs stores what the steps that were on builders at a build's end had printed.
+// keepStoppedLogs stands in for windUp until the cluster has protocol 11.
 func (h *ownerHost) keepStoppedLogs(ctx context.Context, b *owner.Build, spans []*wire.Span) {
 	var stopped []*wire.Span
 	for _, span := range spans {
@@ -65,15 +62,66 @@ func (t *term) spanOf(ctx context.Context, build string, found *resolved) (*wire
 	return nil, err
 }
 
-// failedAttempts returns those of a step that came before its last, as far as the build's timings have them.
-func (t *term) failedAttempts(ctx context.Context, build string, found *resolved) ([]*wire.FailedAttempt, error) {
-	if found.FailedRuns() == 0 && found.How != query.Unfinished {
-		return nil, nil
+// leftBy returns what a step has left that had not ended when its build did, or nil. It waits until that is recorded.
+func (t *term) leftBy(ctx context.Context, record *wire.Build, found *resolved) (*wire.UnfinishedStep, error) {
+	state := t.ledger.State()
+	if err := t.applied.until(ctx, func() bool { return !t.owesWindingUp(record) }); err != nil {
+		return nil, err
 	}
-	span, err := t.spanOf(ctx, build, found)
+	record, err := state.Build(record.GetId())
+	for _, unfinished := range record.GetUnfinishedSteps() {
+		if wire.ToDigest(unfinished.GetId()) == found.runID {
+			return unfinished, nil
+		}
+	}
+	if record == nil {
+		return nil, err
+	}
+	for !state.WindsUp() {
+		coming, err := ask(ctx, t, func() bool { return t.unstored[record.GetAcceptedIndex()] != nil })
+		if err != nil {
+			return nil, err
+		} else if !coming {
+			break
+		} else if err := sleep(ctx, logPoll); err != nil {
+			return nil, err
+		}
+	}
+	span, err := t.spanOf(ctx, record.GetId(), found)
+	return &wire.UnfinishedStep{Log: span.GetStoppedLog(), FailedAttempts: span.GetFailedAttempts()}, err
+}
+
+// failedAttempts returns those of a step that came before its last.
+func (t *term) failedAttempts(ctx context.Context, record *wire.Build, found *resolved) ([]*wire.FailedAttempt, error) {
+	var attempts []*wire.FailedAttempt
+	switch unfinished := found.How == query.Unfinished; {
+	case unfinished && record.GetResult() != nil:
+		left, err := t.leftBy(ctx, record, found)
+		return left.GetFailedAttempts(), err
+	case unfinished && t.ledger.State().WindsUp():
+		return t.ledger.State().AttemptsSoFar(record, found.runID), nil
+	case unfinished:
+	case found.How == query.Failed && record.GetResult() != nil:
+		attempts = wire.FromFailedAttempts(found.Failure.FailedAttempts)
+	case found.How == query.Failed:
+		latest, err := t.ledger.State().Build(record.GetId()) // only that has the told failures
+		if err != nil {
+			return nil, err
+		}
+		attempts = t.ledger.State().FailedAttemptsOf(latest, wire.FromFailure(found.Failure))
+	default:
+		attempts = wire.FromFailedAttempts(found.Entry.FailedAttempts)
+	}
+	if len(attempts) >= found.FailedRuns() && found.How != query.Unfinished {
+		return attempts, nil
+	}
+	span, err := t.spanOf(ctx, record.GetId(), found)
+	if span == nil {
+		return attempts, err
+	}
 	return slices.DeleteFunc(slices.Clone(span.GetFailedAttempts()), func(a *wire.FailedAttempt) bool {
 		return found.How == query.Failed && int(a.GetNumber()) > found.FailedRuns()
-	}), err
+	}), nil
 }
 
 // sendFailedAttempt answers a request for the log of one.
@@ -86,19 +134,17 @@ func (r *logReader) sendFailedAttempt(ctx context.Context) error {
 	if err := r.stream.Send(&wire.LogPiece{FailedAttempt: number}); err != nil {
 		return err
 	}
-	if found.How != query.Unfinished && int(number) == found.FailedRuns()+1 {
-		return r.sendStored(ctx, record, found)
-	}
-	attempts, err := r.failedAttempts(ctx, record.GetId(), found)
+	attempts, err := r.failedAttempts(ctx, record, found)
 	at := slices.IndexFunc(attempts, func(a *wire.FailedAttempt) bool { return a.GetNumber() == number })
 	switch {
+	case at < 0 && found.How != query.Unfinished && int(number) == max(found.FailedRuns(), len(attempts))+1:
+		return r.sendStored(ctx, record, found)
 	case err != nil:
 		return err
 	case at < 0 && int(number) > found.FailedRuns():
 		return status.Errorf(codes.NotFound, "the step has had no attempt %d that has ended", number)
 	case at < 0:
-		return status.Error(codes.FailedPrecondition, "this build does not have the log of that attempt. "+
-			"Only the builds that waited for it do, and only if no scheduler failed meanwhile")
+		return status.Error(codes.FailedPrecondition, "this build does not have the log of that attempt")
 	}
 	note := fmt.Sprintf("attempt %d, on %s: %s", number, attempts[at].GetBuilder(), attempts[at].GetReason())
 	if err := r.note(note); err != nil {
@@ -115,21 +161,12 @@ func (r *logReader) sendStopped(ctx context.Context, record *wire.Build, found *
 	if r.attempt != "" { // the reader has followed it until then
 		return r.note(ended)
 	}
-	for {
-		coming, err := ask(ctx, r.term, func() bool { return r.unstored[record.GetAcceptedIndex()] != nil })
-		if err != nil {
-			return err
-		} else if !coming {
-			break
-		} else if err := sleep(ctx, logPoll); err != nil {
-			return err
-		}
-	}
-	span, err := r.spanOf(ctx, record.GetId(), found)
-	if span.GetStoppedLog() == nil {
-		return cmp.Or(err, r.note(ended+", and it had printed nothing that was kept"))
+	left, err := r.leftBy(ctx, record, found)
+	if left.GetLog() == nil {
+		return cmp.Or(err, status.Error(codes.FailedPrecondition, ended+", and has no log of it: "+
+			"the step had printed nothing, or was on no builder, or its log could not be kept"))
 	} else if err := r.note(ended + ". This is what it had printed"); err != nil {
 		return err
 	}
-	return r.sendRest(ctx, wire.ToRef(span.GetStoppedLog()), "", "the step's log")
+	return r.sendRest(ctx, wire.ToRef(left.GetLog()), "", "the step's log")
 }

@@ -19,6 +19,9 @@ func (t *term) Ended(b *leader.Build) {
 	t.losses.note(result, t.ledger.State().Period())
 	t.catalog.Note(b.Record)
 	t.keepTimings(b)
+	if result.GetFailure() != nil {
+		go t.windUp(b.Record.GetId(), b.Record.GetAcceptedIndex())
+	}
 	t.counters.ended(result)
 }
 

@@ -144,8 +144,10 @@ func (r *logReader) relay(ctx context.Context, build string, id step.ID) (runnin
 			return true, err
 		}
 		excerpt := r.askBuilder(ctx, at.Builder, at.Lease)
-		if excerpt == nil {
-			return true, r.note(at.Builder + " does not answer")
+		if silent := at.Builder + " does not answer"; excerpt == nil && !r.request.GetFollow() {
+			return true, status.Error(codes.FailedPrecondition, silent+", and only it has the log so far; -f waits for it")
+		} else if excerpt == nil {
+			return true, r.note(silent)
 		}
 		if !strings.HasPrefix(r.noted, startedAgain) {
 			if err := r.note(""); err != nil {
@@ -187,7 +189,11 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *r
 	case found.How == query.Unfinished:
 		return r.sendStopped(ctx, record, found)
 	case found.How == query.Failed && failure.GetLog() == nil:
-		return r.note("no log was stored. The step's failure is " + failure.GetName() + ": " + string(failure.GetMessage()))
+		explained := ". The step's failure is " + failure.GetName() + ": " + string(failure.GetMessage())
+		if lacksLog(found.Failure) {
+			return status.Error(codes.FailedPrecondition, "no log was stored"+explained)
+		}
+		return r.note("the step printed nothing" + explained)
 	case found.How == query.Failed:
 		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), "", "the step's log")
 	}
@@ -210,6 +216,18 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *r
 		return nil
 	}
 	return r.sendRest(ctx, found.Entry.Log, found.Command, "the log of the step's first run")
+}
+
+// lacksLog takes a failure that names no log, and reports whether its step may have printed something all the same.
+func lacksLog(failure *step.Failure) bool {
+	switch failure.Name {
+	case step.BuilderLost, step.CacheUnavailable, step.InternalError:
+		return true
+	case step.StepFailed, step.Timeout, step.MissingOutput: // a builder of 0.10 may have kept only the end, in the message
+		return strings.Contains(failure.Message, "\n")
+	default:
+		return false
+	}
 }
 
 // logOf returns the entry's log, or a rerun's if that is gone. For a finished build, it is the one that is listed.

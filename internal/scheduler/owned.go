@@ -159,7 +159,7 @@ func (o *hostedOwners) keepTimings(ctx context.Context, name *wire.OwnedBuild) (
 			return err
 		}
 		timings, err := h.timings(ctx, name, b)
-		if record.GetResult().GetFailure() != nil { // a build that succeeds stops no step that it needs
+		if record.GetResult().GetFailure() != nil && !h.ledger.State().WindsUp() {
 			h.processors.release(bulkWork)
 			patience, cancel := context.WithTimeout(ctx, timingsPatience/2)
 			h.keepStoppedLogs(patience, b, timings.GetSpans())

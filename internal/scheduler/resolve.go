@@ -30,7 +30,7 @@ func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (ans
 				answer.Reports = answer.GetFailure().GetReports()
 			}
 			if !request.GetForImage() {
-				answer.FailedAttempts, _ = t.failedAttempts(ctx, record.GetId(), found) // the rest needs no timings
+				answer.FailedAttempts, _ = t.failedAttempts(ctx, record, found) // the rest can do without
 			}
 		}
 		return err

@@ -27,6 +27,7 @@ type term struct {
 	stuckPins stuckPins
 	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
 	usage     usageKeeper
+	winding   *winder
 	events    *mailbox[func()]
 
 	leader   *leader.Leader
@@ -39,7 +40,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t := &term{
 		scheduler: s, number: number, catalog: catalog.New(s.ledger.State()), snapshots: newSnapshotCache(), events: newMailbox[func()](),
 		unstored: map[uint64]*leader.Build{}, answers: newAnswerRoom(s.heap),
-		epochs: map[message.Epoch]context.Context{},
+		epochs: map[message.Epoch]context.Context{}, winding: newWinder(),
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated
@@ -52,6 +53,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	}, t)
 	t.usage.Log, t.usage.restored = usage.NewLog(t.moment()), make(chan struct{})
 	t.post(t.resumeUsage)
+	t.post(t.resumeWindingUp)
 	t.post(t.leader.Resume)
 	t.leader.Appoint(t.startCell)
 	go runLoop(t.ctx, "leader", t.events, t.leader.Tick, t.flush)

@@ -60,11 +60,13 @@ type Failure struct {
 	Chain   []string // the steps that led to it, from the requested output down
 	// Observed is the encoded observe.Record of a workspace step that ran and failed. It is nil past MaxObservedBytes.
 	Observed []byte
-	Log      content.Ref // what the step printed; zero if nothing, or if the cache did not take it
+	Log      content.Ref // what the step printed; zero if nothing. The cache may have had no room for it
 	Builder  string      // of the step's last attempt, if it had one
 	// FailedRuns is how many earlier runs of the step had failed.
 	FailedRuns int
-	Reports    content.Ref // as in an Entry, of the step's last attempt
+	// FailedAttempts are as in an Entry. The ledger adds them as it records the failure.
+	FailedAttempts []FailedAttempt
+	Reports        content.Ref // as in an Entry, of the step's last attempt
 	// Fetch is the Digest of the command that a fetch has tried. The failure does not hold for one with other URLs.
 	Fetch content.Digest
 }

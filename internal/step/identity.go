@@ -121,6 +121,8 @@ type Entry struct {
 	Index    uint64 // its place in the ledger, which orders it against builds
 	// FailedRuns is how many earlier runs of the step had failed. It is never compared.
 	FailedRuns int
+	// FailedAttempts are those runs, oldest first. An entry from before protocol 11 has none.
+	FailedAttempts []FailedAttempt
 	// Reports is a directory that holds the run's reports by name, or zero if the step declares none.
 	Reports        content.Ref
 	Unreproducible bool // as the step's command says

@@ -155,7 +155,7 @@ func FromFailure(f *step.Failure) *Failure {
 	return &Failure{
 		Name: string(f.Name), Message: []byte(f.Message), Step: []byte(f.Step), Id: f.ID[:], Observed: f.Observed,
 		Chain: FromNames(f.Chain), Log: FromRef(f.Log), Builder: f.Builder, FailedRuns: uint32(f.FailedRuns),
-		Reports: FromRef(f.Reports), Fetch: fetch,
+		Reports: FromRef(f.Reports), Fetch: fetch, FailedAttempts: FromFailedAttempts(f.FailedAttempts),
 	}
 }
 
@@ -168,6 +168,7 @@ func ToFailure(f *Failure) *step.Failure {
 		Name: step.FailureName(f.GetName()), Message: string(f.GetMessage()), Step: string(f.GetStep()), ID: ToDigest(f.GetId()),
 		Chain: ToNames(f.GetChain()), Observed: f.GetObserved(), Log: ToRef(f.GetLog()), Builder: f.GetBuilder(),
 		FailedRuns: int(f.GetFailedRuns()), Reports: ToRef(f.GetReports()), Fetch: ToDigest(f.GetFetch()),
+		FailedAttempts: ToFailedAttempts(f.GetFailedAttempts()),
 	}
 }
 
@@ -191,7 +192,7 @@ func FromEntry(e *step.Entry) *TraceEntry {
 		Id: e.ID[:], Outputs: FromOutputs(e.Outputs), Log: FromRef(e.Log), Observed: FromRef(e.Observed),
 		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(), Ticks: int64(e.Ticks),
 		FailedRuns: uint32(e.FailedRuns), Reports: FromRef(e.Reports), Unreproducible: e.Unreproducible,
-		Backdate: uint32(e.Backdate),
+		Backdate: uint32(e.Backdate), FailedAttempts: FromFailedAttempts(e.FailedAttempts),
 	}
 }
 
@@ -205,5 +206,6 @@ func ToEntry(e *TraceEntry) *step.Entry {
 		Builder: e.GetBuilder(), Started: time.UnixMicro(e.GetStarted()), Recorded: time.UnixMicro(e.GetRecorded()),
 		Ticks: step.Ticks(e.GetTicks()), FailedRuns: int(e.GetFailedRuns()),
 		Reports: ToRef(e.GetReports()), Unreproducible: e.GetUnreproducible(), Backdate: content.Period(e.GetBackdate()),
+		FailedAttempts: ToFailedAttempts(e.GetFailedAttempts()),
 	}
 }

@@ -116,6 +116,16 @@ func FromFailedAttempts(attempts []step.FailedAttempt) (encoded []*FailedAttempt
 	return encoded
 }
 
+// ToFailedAttempts converts attempts.
+func ToFailedAttempts(encoded []*FailedAttempt) (attempts []step.FailedAttempt) {
+	for _, a := range encoded {
+		attempts = append(attempts, step.FailedAttempt{
+			Number: int(a.GetNumber()), Builder: a.GetBuilder(), Reason: string(a.GetReason()), Log: ToRef(a.GetLog()),
+		})
+	}
+	return attempts
+}
+
 // ToRun converts a run, or nil.
 func ToRun(r *StepRun) *step.Run {
 	if r == nil {
@@ -124,12 +134,7 @@ func ToRun(r *StepRun) *step.Run {
 	run := &step.Run{
 		Builder: r.GetBuilder(), Attempts: int(r.GetAttempts()), Earlier: Micros(r.GetEarlier()),
 		Stage: Micros(r.GetStage()), Run: Micros(r.GetRun()), Seal: Micros(r.GetSeal()), Store: Micros(r.GetStore()),
-		Listing: string(r.GetListing()),
-	}
-	for _, a := range r.GetFailed() {
-		run.Failed = append(run.Failed, step.FailedAttempt{
-			Number: int(a.GetNumber()), Builder: a.GetBuilder(), Reason: string(a.GetReason()), Log: ToRef(a.GetLog()),
-		})
+		Listing: string(r.GetListing()), Failed: ToFailedAttempts(r.GetFailed()),
 	}
 	if r.GetLeased() != 0 {
 		run.Leased = time.UnixMicro(r.GetLeased())

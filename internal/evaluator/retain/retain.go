@@ -204,7 +204,8 @@ func (k *Keeper) collect() {
 		entry := &result.Entry
 		switch fresh := k.isFresh(result); {
 		case result.Retained.Load() >= k.retention.Period:
-		case fresh && !hasTree(entry), entry.Observed != content.Ref{} && k.isRetained(entry.ID):
+		case fresh && !hasTree(entry) && len(entry.FailedAttempts) == 0,
+			entry.Observed != content.Ref{} && k.isRetained(entry.ID):
 			k.noteRetained(result)
 		case fresh && entry.Index > k.retention.accepted:
 			k.recorded = append(k.recorded, result)

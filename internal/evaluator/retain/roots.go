@@ -12,6 +12,7 @@ func AppendAll(nodes []content.Node, entry *step.Entry) []content.Node {
 	for _, output := range entry.Outputs {
 		nodes = append(nodes, output.Node)
 	}
+	nodes = AppendAttempts(nodes, entry.FailedAttempts)
 	return appendSome(
 		nodes, content.File(entry.Log, false), content.File(entry.Observed, false), content.Tree(entry.Reports),
 	)
@@ -24,11 +25,20 @@ func appendUnvouched(nodes []content.Node, entry *step.Entry) []content.Node {
 			nodes = append(nodes, output.Node)
 		}
 	}
+	return AppendAttempts(nodes, entry.FailedAttempts)
+}
+
+// AppendAttempts appends the logs of failed attempts.
+func AppendAttempts(nodes []content.Node, attempts []step.FailedAttempt) []content.Node {
+	for _, attempt := range attempts {
+		nodes = appendSome(nodes, content.File(attempt.Log, false))
+	}
 	return nodes
 }
 
 // AppendFailure appends all that a failure refers to.
 func AppendFailure(nodes []content.Node, failure *step.Failure) []content.Node {
+	nodes = AppendAttempts(nodes, failure.FailedAttempts)
 	return appendSome(nodes, content.File(failure.Log, false), content.Tree(failure.Reports))
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -164,8 +165,7 @@ func (r *renewal) builds(ctx context.Context, held, renewed *wire.Pin) error {
 func (r *renewal) build(
 	ctx context.Context, record *wire.Build, list *wire.KeptList, store bool,
 ) (*wire.KeptList, error) {
-	// The timings may have come after the list, and are only a convenience.
-	if _, err := r.stamper.Trees(ctx, named(file(record.GetTimeline()), file(record.GetListing()))); err != nil {
+	if err := r.addenda(ctx, record); err != nil {
 		return nil, err
 	}
 	var listedBytes int64
@@ -202,6 +202,32 @@ func (r *renewal) build(
 	}
 	list = &wire.KeptList{BuildIndex: record.GetAcceptedIndex(), Partial: gone || !followed}
 	return list, r.store(ctx, found, list)
+}
+
+// addenda stamps what a build's record gains after its end, and so perhaps after its list was stored.
+func (r *renewal) addenda(ctx context.Context, record *wire.Build) error {
+	roots := []content.Node{file(record.GetTimeline()), file(record.GetListing())}
+	add := func(log *wire.Ref, attempts []*wire.FailedAttempt) {
+		roots = retain.AppendAttempts(append(roots, file(log)), wire.ToFailedAttempts(attempts))
+	}
+	for _, unfinished := range record.GetUnfinishedSteps() {
+		add(unfinished.GetLog(), unfinished.GetFailedAttempts())
+	}
+	if stored := record.GetTimeline(); stored != nil { // which alone names such logs, if it is from before protocol 11
+		var timings *wire.StoredSpans
+		err := r.world.Fetch(ctx, []content.Ref{wire.ToRef(stored)}, func(_ content.Ref, data []byte) (err error) {
+			timings, err = timeline.Decode(data)
+			return err
+		})
+		if load.IgnoreMissing(err) != nil {
+			return err
+		}
+		for _, span := range timings.GetSpans() {
+			add(span.GetStoppedLog(), span.GetFailedAttempts())
+		}
+	}
+	_, err := r.stamper.Trees(ctx, named(roots...))
+	return err
 }
 
 func (r *renewal) store(ctx context.Context, found *retain.Found, list *wire.KeptList) error {

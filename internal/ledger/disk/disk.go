@@ -39,6 +39,7 @@ const (
 	PrefixRevocation    = 'R' // name
 	PrefixStops         = 'S' // step id
 	PrefixUsedToken     = 'T' // the token's serial number
+	PrefixUnwound       = 'U' // a build's accepted index
 	PrefixUnfinished    = 'a' // build id
 	PrefixFinished      = 'b' // build id
 	PrefixConflict      = 'c' // step id, hash of the rejected outputs

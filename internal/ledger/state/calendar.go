@@ -118,6 +118,7 @@ func (a *application) passTime(fact *wire.TimePassed) Outcome {
 		calendar.Periods = calendar.GetPeriods()[1:]
 	}
 	a.setCalendar(calendar)
+	a.dropLingering()
 	return Outcome{Verdict: Recorded, Horizon: a.Horizon()}
 }
 

@@ -16,13 +16,14 @@ import (
 // A stored trace entry, whose id is in its key. Numbers are varints, and text has its length first.
 //
 //	entry  = 0 [0 ticks [0 failedRuns [0 traits]]] index (started - timeOrigin) (recorded - started) rest
-//	rest   = [reports] [backdate] phrase(builder) phrase(layout) body* [log [observed]]
+//	rest   = [reports] [backdate] [count attempt*] phrase(builder) phrase(layout) body* [log [observed]]
 //	layout = count head*
 //	head   = name kind flags
 //	body   = ref [target]
 //	log    = ref, all zeros if there is none
 //	observed = ref
-//	reports  = ref, if the traits say so, as for the backdate
+//	reports  = ref, if the traits say so, as for the backdate and the failed attempts
+//	attempt  = number builder reason log
 //	ref    = digest size
 //	phrase = number | 0 text
 //
@@ -39,6 +40,7 @@ const (
 	traitUnreproducible = 1 << iota
 	traitReports
 	traitBackdate // from protocol 10 on
+	traitAttempts // from protocol 11 on
 )
 
 const (
@@ -75,6 +77,9 @@ func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []
 	if entry.Backdate > 0 {
 		traits |= traitBackdate
 	}
+	if len(entry.FailedAttempts) > 0 {
+		traits |= traitAttempts
+	}
 	data = append(data, 0)
 	optional := []uint64{uint64(entry.Ticks), uint64(entry.FailedRuns), traits}
 	for ; len(optional) > 0 && slices.Max(optional) > 0; optional = optional[1:] {
@@ -88,6 +93,13 @@ func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []
 	}
 	if traits&traitBackdate != 0 {
 		data = binary.AppendUvarint(data, uint64(entry.Backdate))
+	}
+	if traits&traitAttempts != 0 {
+		data = binary.AppendUvarint(data, uint64(len(entry.FailedAttempts)))
+		for _, attempt := range entry.FailedAttempts {
+			data = appendText(binary.AppendUvarint(data, uint64(attempt.Number)), attempt.Builder)
+			data = appendRef(appendText(data, attempt.Reason), attempt.Log)
+		}
 	}
 	data = c.builders.append(data, entry.Builder, batch)
 	layout := binary.AppendUvarint(nil, uint64(len(entry.Outputs)))
@@ -179,6 +191,10 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	if traits&traitBackdate != 0 {
 		backdate = content.Period(r.unsigned())
 	}
+	var attempts []step.FailedAttempt
+	if traits&traitAttempts != 0 {
+		attempts = r.attempts()
+	}
 	var builder reader
 	layout := r
 	if compact {
@@ -195,7 +211,7 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	entry := newEntry(int(count))
 	entry.ID, entry.Index, entry.Builder = id, index, builder.shared(uint64(len(builder.data)))
 	entry.Ticks, entry.FailedRuns, entry.Backdate = step.Ticks(ticks), int(failedRuns), backdate
-	entry.Reports, entry.Unreproducible = reports, traits&traitUnreproducible != 0
+	entry.Reports, entry.Unreproducible, entry.FailedAttempts = reports, traits&traitUnreproducible != 0, attempts
 	entry.Started, entry.Recorded = time.UnixMicro(started), time.UnixMicro(started+took)
 	for i := range entry.Outputs {
 		output := &entry.Outputs[i]
@@ -286,4 +302,13 @@ func (r *reader) ref() (ref content.Ref) {
 	copy(ref.Digest[:], r.take(uint64(len(ref.Digest))))
 	ref.Size = int64(r.unsigned())
 	return ref
+}
+
+func (r *reader) attempts() (attempts []step.FailedAttempt) {
+	for left := r.unsigned(); left > 0 && !r.short; left-- {
+		attempts = append(attempts, step.FailedAttempt{
+			Number: int(r.unsigned()), Builder: r.shared(r.unsigned()), Reason: string(r.text()), Log: r.ref(),
+		})
+	}
+	return attempts
 }

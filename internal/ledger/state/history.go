@@ -44,6 +44,10 @@ func (a *application) attach(id string, ref *wire.Ref, field func(*wire.Build) *
 	}
 	build = proto.CloneOf(build)
 	*field(build) = ref
+	return a.amendFinished(build)
+}
+
+func (a *application) amendFinished(build *wire.Build) Outcome {
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
 	a.finished = append(a.finished, build.GetId())
 	return Outcome{Verdict: Recorded, Build: build}

@@ -96,6 +96,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.noteTold(kind.FailuresTold)
 	case *wire.Fact_BuildTimed:
 		return a.time(kind.BuildTimed)
+	case *wire.Fact_BuildWoundUp:
+		return a.windUp(kind.BuildWoundUp)
 	case *wire.Fact_BuildListed:
 		return a.list(kind.BuildListed)
 	case *wire.Fact_StepSucceeded:
@@ -191,11 +193,12 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	if build.Result == nil {
 		build.Result = &wire.BuildResult{}
 	}
-	a.dropTold(build)
 	keepImagesOfResult(build)
 	if failForDifferences(build); build.GetResult().GetFailure() == nil {
 		a.dropReruns(build)
 	}
+	a.beginWindingUp(build)
+	a.dropTold(build)
 	a.noteEnd(build)
 	a.endPart(build)
 	a.noteUnsummed(build)
@@ -226,6 +229,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
 	result.Index, result.Backdate = a.facts, backdateIn(fact.GetReceipts())
+	result.FailedAttempts = wire.ToFailedAttempts(a.attemptsBefore(result.ID, result.FailedRuns))
 	a.noteTicks(result.Ticks)
 	codec := a.codec.Load()
 	a.key, a.value = traceKey(a.key, &result.ID), codec.appendEntry(a.value[:0], result, a.batch)

@@ -46,7 +46,7 @@ type State struct {
 	builds       map[string]*wire.Build          // the unfinished, and those that the batch being applied has finished
 	images       map[string]*wire.PlatformImage  // by platform
 	builders     map[string]*wire.BuilderSeen    // by name, until an admin or the cluster removes them
-	stops        map[string]*wire.StepStopped    // by step, while a build waits for it
+	stops        map[string]*wire.StepStopped    // by step: see stops.go
 	revocations  map[string]*wire.Revocation     // by name
 	usedTokens   map[string]*wire.TokenUsed      // by serial number
 	incarnations map[string]*wire.Receipt        // by cache node

@@ -37,11 +37,16 @@ func toldKey(build string, place int) []byte {
 }
 
 func (a *application) noteTold(fact *wire.FailuresTold) Outcome {
-	verdict := Unknown
+	verdict, failures := Unknown, slices.Clone(fact.GetFailures())
+	for i, failure := range failures {
+		failures[i] = a.withAttempts(nil, failure)
+	}
 	for _, id := range append([]string{fact.GetBuild()}, fact.GetMoreBuilds()...) {
 		if build := a.build(id); build != nil && build.GetResult() == nil {
-			a.addTold(shallowCopy(build), fact.GetFailures())
+			a.addTold(shallowCopy(build), failures)
 			verdict = Recorded
+		} else if a.keepsUnfinished(build) {
+			a.addUnfinished(build, asUnfinished(failures))
 		}
 	}
 	return Outcome{Verdict: verdict}

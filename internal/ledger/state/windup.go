@@ -1,0 +1,97 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// To wind up a failed build is to record what its unfinished steps have left. No client waits for that, so the ledger
+// lists the builds for which it is owed, and any later leader does it.
+
+// mostUnfinished steps of one build are recorded, which is as many as may fail.
+const mostUnfinished = maxTold
+
+// WindsUp reports whether the cluster's protocol has BuildWoundUp.
+func (s *State) WindsUp() bool { return s.hasRulesOf(11) }
+
+// OwesWindingUp reports whether a finished build has yet to be wound up.
+func (s *State) OwesWindingUp(build *wire.Build) (bool, error) {
+	id, err := s.disk.Get(numbered(disk.PrefixUnwound, build.GetAcceptedIndex()))
+	return id != nil, err
+}
+
+// EachUnwound visits the builds that have yet to be wound up, oldest first. Some may be forgotten.
+func (s *State) EachUnwound(visit func(id string, acceptedIndex uint64)) error {
+	return s.eachNumbered(disk.PrefixUnwound, func(index uint64, id []byte) error {
+		visit(string(id), index)
+		return nil
+	})
+}
+
+func (s *State) keepsUnfinished(build *wire.Build) bool {
+	return s.WindsUp() && build.GetResult().GetFailure() != nil
+}
+
+// beginWindingUp takes a copy of the record of a build that ends, which still has its told failures.
+func (a *application) beginWindingUp(build *wire.Build) {
+	if !a.keepsUnfinished(build) {
+		return
+	}
+	result := build.GetResult()
+	result.Failure = a.withAttempts(build, result.GetFailure())
+	for i, later := range result.GetLaterFailures() {
+		result.LaterFailures[i] = a.withAttempts(build, later)
+	}
+	build.UnfinishedSteps = withUnfinished(build, asUnfinished(build.GetToldFailures()))
+	a.batch.Set(numbered(disk.PrefixUnwound, build.GetAcceptedIndex()), []byte(build.GetId()))
+}
+
+func (a *application) windUp(fact *wire.BuildWoundUp) Outcome {
+	a.batch.Delete(numbered(disk.PrefixUnwound, fact.GetAcceptedIndex()))
+	build := a.build(fact.GetId())
+	if build.GetResult() == nil || build.GetAcceptedIndex() != fact.GetAcceptedIndex() {
+		return Outcome{Verdict: Unknown}
+	}
+	return a.addUnfinished(build, fact.GetSteps())
+}
+
+// addUnfinished takes the record of a failed build.
+func (a *application) addUnfinished(build *wire.Build, steps []*wire.UnfinishedStep) Outcome {
+	all := withUnfinished(build, steps)
+	if len(all) == len(build.GetUnfinishedSteps()) {
+		return Outcome{Verdict: Repeated, Build: build}
+	}
+	build = shallowCopy(build)
+	build.UnfinishedSteps = all
+	return a.amendFinished(build)
+}
+
+// withUnfinished returns the unfinished steps of a failed build, and those of some more that it has no word of.
+func withUnfinished(build *wire.Build, more []*wire.UnfinishedStep) []*wire.UnfinishedStep {
+	all, known := slices.Clip(build.GetUnfinishedSteps()), map[string]bool{}
+	known[string(build.GetResult().GetFailure().GetId())] = true
+	for _, failure := range build.GetResult().GetLaterFailures() {
+		known[string(failure.GetId())] = true
+	}
+	for _, unfinished := range all {
+		known[string(unfinished.GetId())] = true
+	}
+	for _, unfinished := range more {
+		if id := string(unfinished.GetId()); !known[id] && len(all) < mostUnfinished {
+			all, known[id] = append(all, unfinished), true
+		}
+	}
+	return all
+}
+
+// asUnfinished is for failures that came too late for a build's result, which lists their steps as unfinished.
+func asUnfinished(failures []*wire.Failure) (steps []*wire.UnfinishedStep) {
+	for _, f := range failures {
+		if f.GetLog() != nil || len(f.GetFailedAttempts()) > 0 {
+			steps = append(steps, &wire.UnfinishedStep{Id: f.GetId(), Log: f.GetLog(), FailedAttempts: f.GetFailedAttempts()})
+		}
+	}
+	return steps
+}
