@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -34,15 +33,14 @@ type logReader struct {
 	*term
 	request *wire.LogRequest
 	stream  wire.Insight_LogServer
-	attempt string // the builder's name and the lease's
-	offset  int64
-	noted   string
+	logPlace
+	noted string
 }
 
 // Log implements wire.InsightServer.
 func (s *scheduler) Log(request *wire.LogRequest, stream wire.Insight_LogServer) error {
 	return s.answer(stream.Context(), func(ctx context.Context, t *term) error {
-		r := &logReader{term: t, request: request, stream: stream, attempt: request.GetAttempt(), offset: request.GetOffset()}
+		r := &logReader{term: t, request: request, stream: stream, logPlace: placeOf(request)}
 		if request.GetFailedAttempt() > 0 {
 			return r.sendFailedAttempt(ctx)
 		}
@@ -100,11 +98,12 @@ func (r *logReader) note(text string) error {
 		return nil
 	}
 	r.noted = text
-	return r.stream.Send(&wire.LogPiece{Note: []byte(text), Attempt: r.attempt, Offset: r.offset, Waits: text == notOnBuilder})
+	return r.send(&wire.LogPiece{Note: []byte(text), Waits: text == notOnBuilder})
 }
 
-func (r *logReader) send(data []byte) error {
-	return r.stream.Send(&wire.LogPiece{Data: data, Attempt: r.attempt, Offset: r.offset})
+func (r *logReader) send(piece *wire.LogPiece) error {
+	r.mark(piece)
+	return r.stream.Send(piece)
 }
 
 // begin starts over if the attempt is another than the reader has seen.
@@ -113,10 +112,15 @@ func (r *logReader) begin(attempt, builder string) error {
 	if r.attempt = attempt; last == attempt {
 		return nil
 	}
-	if last != "" {
-		r.offset = 0
+	if last == "" {
+		return r.send(&wire.LogPiece{Builder: builder})
 	}
-	if err := r.stream.Send(&wire.LogPiece{Builder: builder, Attempt: attempt, Offset: r.offset}); err != nil || last == "" {
+	return r.startOver(builder)
+}
+
+func (r *logReader) startOver(builder string) error {
+	r.logPlace = logPlace{attempt: r.attempt}
+	if err := r.send(&wire.LogPiece{Builder: builder}); err != nil {
 		return err
 	}
 	r.noted = ""
@@ -127,9 +131,9 @@ func (r *logReader) beginFirstRun(builder string) error {
 	if r.attempt == firstRun {
 		return nil
 	}
-	r.attempt, r.offset = firstRun, 0
+	r.logPlace = logPlace{attempt: firstRun}
 	note := "a rerun does not replace the log. This is the log of the first run, on " + builder
-	return r.stream.Send(&wire.LogPiece{Builder: builder, Earlier: true, Note: []byte(note), Attempt: r.attempt})
+	return r.send(&wire.LogPiece{Builder: builder, Earlier: true, Note: []byte(note)})
 }
 
 // relay sends what a running step has printed so far, or as much as is kept of any log.
@@ -162,8 +166,8 @@ func (r *logReader) relay(ctx context.Context, build string, id step.ID) (runnin
 		if dropped := excerpt.GetOffset() - r.offset; dropped > 0 {
 			data = append(steplog.Gap(dropped), data...)
 		}
-		r.offset = excerpt.GetOffset() + int64(len(excerpt.GetData()))
-		if err := r.send(data); err != nil || r.request.GetFollow() && len(data) < caughtUpBytes {
+		r.pass(excerpt)
+		if err := r.send(&wire.LogPiece{Data: data}); err != nil || r.request.GetFollow() && len(data) < caughtUpBytes {
 			return true, err
 		}
 	}
@@ -182,6 +186,11 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *r
 	if runs := found.FailedRuns(); runs > 0 && r.attempt == "" && r.request.GetFailedAttempt() == 0 {
 		note := fmt.Sprintf("this is the log of attempt %d; 'quarry logs --attempt' prints those that failed", runs+1)
 		if err := r.note(note); err != nil {
+			return err
+		}
+	}
+	if builder := failure.GetBuilder(); builder != "" && r.attempt != "" && r.builder() != builder {
+		if err := r.begin(builder, builder); err != nil {
 			return err
 		}
 	}
@@ -213,7 +222,7 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *r
 		}
 	}
 	if found.Entry.Log.Size == 0 {
-		return nil
+		return r.sendFrom(nil)
 	}
 	return r.sendRest(ctx, found.Entry.Log, found.Command, "the log of the step's first run")
 }
@@ -282,7 +291,18 @@ func (r *logReader) sendRest(ctx context.Context, log content.Ref, command step.
 		}
 		data = []byte(decoded.Workspace.Spellings().Localise(string(data)))
 	}
-	data = steplog.Rest(data, r.offset)
-	r.offset = math.MaxInt64
-	return r.send(data)
+	return r.sendFrom(data)
+}
+
+// sendFrom sends what the reader lacks of a stored log. That is all of it, if the reader has seen another run's, and
+// the last run began and ended between two looks.
+func (r *logReader) sendFrom(stored []byte) error {
+	if !r.isIn(stored) {
+		if err := r.startOver(r.builder()); err != nil {
+			return err
+		}
+	}
+	rest := steplog.Rest(stored, r.offset)
+	r.offset = pastTheEnd
+	return r.send(&wire.LogPiece{Data: rest})
 }

@@ -16,6 +16,9 @@ import (
 // MaxBytes bounds what is kept: half from the start, and half from the end.
 const MaxBytes = 2 << 20
 
+// HeadBytes at the start of a log are never dropped.
+const HeadBytes = half
+
 const half = MaxBytes / 2
 
 // Gap returns the line that stands for bytes that were dropped.

@@ -91,3 +91,4 @@
 | [A step that cannot be stopped again can keep out a wide one](../unstoppable-beside-wide-steps.md) | open |
 | [Loans of over 1 GiB never arrived](../large-loans-never-arrive.md) | They go in parts. |
 | [Waiting steps killed a small host of cells](../small-host-of-cells.md) | The smallest scheduler sets their memory. |
+| [`logs -f` glued two attempts' logs together](../followed-log-spliced.md) | A reader goes on in a stored log only if it has seen its start. |
