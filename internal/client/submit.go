@@ -218,6 +218,9 @@ type staleness struct {
 
 // note takes one more, and returns an error if another would be of no use.
 func (s *staleness) note(upload *content.Upload, took, pause time.Duration, message string) error {
+	if upload.Backdate > 0 { // its first files went early, which says nothing of the next, since that is not backdated
+		return nil
+	}
 	// A node's restart also makes an upload stale, and its repeat long. Only the calendar tells the two apart.
 	expired := s.period < upload.Period().Oldest()
 	if s.uploads, s.period = s.uploads+1, upload.Period(); s.uploads == 1 {

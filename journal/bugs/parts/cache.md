@@ -75,3 +75,4 @@
 | [Stored content went two periods after a brief build](../stored-content-backdated.md) | What a client cannot upload again is never backdated. |
 | [A longer retention time forgot a brief build early](../new-retention-recorded-late.md) | A leader records a new setting at once. |
 | [A pin, a failover or a division lost the logs of attempts and of stopped steps](../logs-named-only-in-timings.md) | The ledger names them. |
+| [With `--retain`, a slow upload gave up early](../backdated-upload-gave-up.md) | A backdated upload proves nothing about the retention time. |
