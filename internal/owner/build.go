@@ -37,6 +37,7 @@ func (o *Owner) Begin(record *wire.Build, deliver func([]*step.Answer)) *Build {
 		Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())),
 		owner:     o, id: record.GetId(), deliver: deliver,
 	}
+	b.Recording.ExcusesReruns = !record.GetRequest().GetCheck()
 	o.builds[b.id] = b
 	return b
 }

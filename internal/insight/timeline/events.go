@@ -92,7 +92,9 @@ func (f *feed) catchUp(r *Recording) {
 	for ; f.answers < len(answers); f.answers++ {
 		for _, answer := range answers[f.answers].answers {
 			if s, waits := f.waiting.Get(answer.ID); waits && isFinal(answer) {
-				f.events = append(f.events, Event{Label: s.label, Answer: answer})
+				if !r.mayExcuse(answer) {
+					f.events = append(f.events, Event{Label: s.label, Answer: answer})
+				}
 				f.waiting.Take(answer.ID)
 			}
 		}
@@ -111,6 +113,16 @@ func (f *feed) catchUp(r *Recording) {
 		f.addUnseen(ran)
 		f.complete, f.ended = true, nil
 	}
+}
+
+// mayExcuse reports whether only the build's result can say that a step has failed. An event would make that final.
+func (r *Recording) mayExcuse(answer *step.Answer) bool {
+	if answer.Failure == nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.excusable[answer.ID]
 }
 
 // addUnseen ends the steps that have had no event, in the order in which they were recorded.

@@ -22,6 +22,9 @@ import (
 // A Recording is what one owner has seen of one build. Recording only appends, and
 // the work of joining is left to whoever asks. It is safe for concurrent use.
 type Recording struct {
+	// ExcusesReruns says that the build's reruns are for lost bytes. It forgives their failures if those come back.
+	ExcusesReruns bool
+
 	accepted time.Time
 	feed     feed
 
@@ -30,7 +33,8 @@ type Recording struct {
 	answered         []answered
 	started          [][]*step.Start
 	ran              []step.Ran
-	elsewhere        []step.Ran // see RanElsewhere; until the feed takes them
+	elsewhere        []step.Ran       // see RanElsewhere; until the feed takes them
+	excusable        map[step.ID]bool // those reruns
 	wants, inherited int
 	thin, succeeded  bool
 	followed         bool // it has had a Follower
@@ -80,7 +84,12 @@ func (r *Recording) Wanted(wants []step.Want, now time.Time, loaded bool) {
 	r.thin = r.thin || loaded && r.wants > wantsUnderLoad
 	batch := wanted{at: r.Offset(now), steps: make([]*step.Label, len(wants)), opening: !r.rested}
 	for i, want := range wants {
-		batch.steps[i] = want.Label()
+		if batch.steps[i] = want.Label(); want.Rerun && r.ExcusesReruns {
+			if r.excusable == nil {
+				r.excusable = map[step.ID]bool{}
+			}
+			r.excusable[want.ID] = true
+		}
 	}
 	r.wanted = append(r.wanted, batch)
 }

@@ -92,3 +92,4 @@
 | [Loans of over 1 GiB never arrived](../large-loans-never-arrive.md) | They go in parts. |
 | [Waiting steps killed a small host of cells](../small-host-of-cells.md) | The smallest scheduler sets their memory. |
 | [`logs -f` glued two attempts' logs together](../followed-log-spliced.md) | A reader goes on in a stored log only if it has seen its start. |
+| [An excused failure failed its build after a failover](../excused-failure-returned.md) | It is no event, so the ledger is not told of it. |
