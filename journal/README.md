@@ -242,7 +242,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A client for macOS](macos-client.md) | Only calls that Linux has too, so that a build tag tests them there. |
 | [Attesting a build](attest.md) | The client signs what the cluster recorded, with a key of the user's. |
 | [One dashboard for a company](shared-dashboard.md) | A proxy proves itself, and the dashboard's credential can only read. |
-| [The logs of failed attempts and stopped steps](logs-of-attempts.md) | The build's timings name them. |
+| [The logs of failed attempts and stopped steps](logs-of-attempts.md) | The ledger names them, and any leader winds up a failed build. |
 | [Where the farm's past is kept](usage.md) | Bounded pages in the ledger, which are merged as they age. |
 
 ## Tests, measurements and other systems

@@ -31,7 +31,7 @@ A step that passes at its first attempt costs no fact, no byte on disk and no wo
 | **The ledger lists the failed builds that are not yet wound up, and whoever leads does that** | Chosen. No build waits for it, and `logs` waits while the build is on the list. |
 
 The leader asks the cells which steps were running, and the builders for the ends of those logs, which they keep in memory. It stores them for the build's user, and records them in the build's record.
-A cell of a new epoch does not know. The leader then asks all builders which logs they have, and evaluates the build to see which of those are its own. That is once for all the builds that a failover has left.
+A cell of a new epoch does not know. The leader then asks all builders which logs they have, and evaluates the build to see which of those are its own. The builders are asked once for all the builds that a failover has left. The ledger counts the evaluations and allows two, or a build that crashes schedulers would meet every next leader.
 
 Those bytes pass through the leader, so they are bounded: 32 steps of 256 KiB for a build, and 128 logs at a time. Each failed build costs one more small fact.
 

@@ -65,7 +65,7 @@ func (t *term) spanOf(ctx context.Context, build string, found *resolved) (*wire
 // leftBy returns what a step has left that had not ended when its build did, or nil. It waits until that is recorded.
 func (t *term) leftBy(ctx context.Context, record *wire.Build, found *resolved) (*wire.UnfinishedStep, error) {
 	state := t.ledger.State()
-	if err := t.applied.until(ctx, func() bool { return !t.owesWindingUp(record) }); err != nil {
+	if err := t.applied.until(ctx, func() bool { return t.unwound(record.GetAcceptedIndex()) == nil }); err != nil {
 		return nil, err
 	}
 	record, err := state.Build(record.GetId())

@@ -20,7 +20,7 @@ func (t *term) Ended(b *leader.Build) {
 	t.catalog.Note(b.Record)
 	t.keepTimings(b)
 	if result.GetFailure() != nil {
-		go t.windUp(b.Record.GetId(), b.Record.GetAcceptedIndex())
+		go t.windUp(b.Record.GetAcceptedIndex())
 	}
 	t.counters.ended(result)
 }

@@ -170,8 +170,16 @@ func (t *term) recordedSpans(ctx context.Context, record *wire.Build) (*wire.Sto
 		return nil, err
 	}
 	record, err = t.ledger.State().Build(record.GetId()) // afresh, since they may have been stored a moment ago
-	if record.GetTimeline() == nil {
+	if err != nil {
 		return nil, err
+	}
+	return t.Timings(ctx, record)
+}
+
+// Timings implements shard.Archive.
+func (t *term) Timings(ctx context.Context, record *wire.Build) (*wire.StoredSpans, error) {
+	if record.GetTimeline() == nil {
+		return nil, nil
 	}
 	data, err := t.fetch(ctx, wire.ToRef(record.GetTimeline()))
 	if isMissing(err) {

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ const (
 	mostRetrying = 900
 	// logsAtOnce pass through the leader, which is 32 MiB at most.
 	logsAtOnce = 128
+	// mostEvaluations is how many leaders in turn may evaluate one build for this.
+	mostEvaluations = 2
 	// builderPatience covers a builder's way to a new epoch of its cell.
 	builderPatience = 20 * time.Second
 	// windingPatience is as long as a build waits for the cache.
@@ -55,19 +58,20 @@ type stoppedRun struct {
 
 // resumeWindingUp is for the loop, before any build can end in this term.
 func (t *term) resumeWindingUp() {
-	if err := t.ledger.State().EachUnwound(func(id string, index uint64) { go t.windUp(id, index) }); err != nil {
+	if err := t.ledger.State().EachUnwound(func(index uint64) { go t.windUp(index) }); err != nil {
 		slog.Warn("could not list the builds that have yet to be wound up", "error", err)
 	}
 }
 
-// owesWindingUp is false if the ledger cannot be read, which the caller's next read meets too.
-func (t *term) owesWindingUp(record *wire.Build) bool {
-	owes, _ := t.ledger.State().OwesWindingUp(record)
-	return owes
+// unwound is nil too if the ledger cannot be read, which the caller's next read meets.
+func (t *term) unwound(acceptedIndex uint64) *wire.BuildWoundUp {
+	owed, _ := t.ledger.State().Unwound(acceptedIndex)
+	return owed
 }
 
-func (t *term) windUp(id string, acceptedIndex uint64) {
-	if !t.owesWindingUp(&wire.Build{AcceptedIndex: acceptedIndex}) {
+func (t *term) windUp(acceptedIndex uint64) {
+	id := t.unwound(acceptedIndex).GetId()
+	if id == "" {
 		return
 	}
 	fact := &wire.BuildWoundUp{Id: id, AcceptedIndex: acceptedIndex}
@@ -160,11 +164,8 @@ func (t *term) unfinishedOf(
 	if len(meanwhile) == 0 && !t.ledger.State().HasAttemptsSoFar(record) {
 		return runs, nil, nil
 	}
-	var lines []query.Line
-	if err := t.query(ctx, record, func(view *query.View) (err error) {
-		lines, err = view.Steps(ctx)
-		return err
-	}); err != nil {
+	lines, err := t.evaluateToWindUp(ctx, record)
+	if err != nil {
 		return runs, account.Retrying, err
 	}
 	unfinished := map[step.ID]bool{}
@@ -180,6 +181,25 @@ func (t *term) unfinishedOf(
 		return !latest
 	})
 	return runs, retrying, nil
+}
+
+// evaluateToWindUp tells the ledger first, so that a build which crashes schedulers does not meet every next leader.
+func (t *term) evaluateToWindUp(ctx context.Context, record *wire.Build) (lines []query.Line, err error) {
+	index := record.GetAcceptedIndex()
+	count := t.unwound(index).GetEvaluations() + 1
+	if count > mostEvaluations || record.GetResult().GetFailure().GetName() == string(step.LimitExceeded) {
+		return nil, errors.New("the build may be too much for a scheduler to evaluate again")
+	}
+	begun := &wire.BuildWoundUp{Id: record.GetId(), AcceptedIndex: index, Evaluations: count}
+	fact := &wire.Fact{Kind: &wire.Fact_BuildWoundUp{BuildWoundUp: begun}}
+	if err := t.apply(ctx, fact, func() bool { return t.unwound(index).GetEvaluations() == count }); err != nil {
+		return nil, err
+	}
+	err = t.query(ctx, record, func(view *query.View) (err error) {
+		lines, err = view.Steps(ctx)
+		return err
+	})
+	return lines, err
 }
 
 // printingRuns asks all builders for the runs whose logs they have, unless they have been asked since some moment.

@@ -1243,12 +1243,13 @@ func (x *BuildListed) GetListing() *Ref {
 	return nil
 }
 
-// What the unfinished steps of a build have left. Each build that fails owes one, and the first counts.
+// What the unfinished steps of a build have left. Each build that fails owes one.
 type BuildWoundUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	AcceptedIndex uint64                 `protobuf:"varint,2,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
 	Steps         []*UnfinishedStep      `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	Evaluations   uint32                 `protobuf:"varint,4,opt,name=evaluations,proto3" json:"evaluations,omitempty"` // if not 0, it is still owed: this only counts the leaders that have evaluated the build for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1303,13 @@ func (x *BuildWoundUp) GetSteps() []*UnfinishedStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *BuildWoundUp) GetEvaluations() uint32 {
+	if x != nil {
+		return x.Evaluations
+	}
+	return 0
 }
 
 // A result. If the step has an entry already, it is compared and never replaces it.
@@ -2260,11 +2268,12 @@ const file_fact_proto_rawDesc = "" +
 	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"G\n" +
 	"\vBuildListed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
-	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"v\n" +
+	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"\x98\x01\n" +
 	"\fBuildWoundUp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0eaccepted_index\x18\x02 \x01(\x04R\racceptedIndex\x12/\n" +
-	"\x05steps\x18\x03 \x03(\v2\x19.quarry.v1.UnfinishedStepR\x05steps\"\xc7\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x19.quarry.v1.UnfinishedStepR\x05steps\x12 \n" +
+	"\vevaluations\x18\x04 \x01(\rR\vevaluations\"\xc7\x02\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +

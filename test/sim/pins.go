@@ -36,6 +36,8 @@ func (archive) Parts(_ context.Context, record *wire.Build) ([]*wire.Build, erro
 	return []*wire.Build{record}, nil
 }
 
+func (archive) Timings(context.Context, *wire.Build) (*wire.StoredSpans, error) { return nil, nil }
+
 func (a archive) Fix(ctx context.Context, record *wire.Build, view *query.View) ([]content.Node, error) {
 	if record.GetListing() == nil {
 		lines, err := view.List(ctx)

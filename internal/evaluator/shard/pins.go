@@ -14,7 +14,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
-	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -30,6 +29,8 @@ type Archive interface {
 	Parts(ctx context.Context, record *wire.Build) ([]*wire.Build, error)
 	// Fix stores the answers about a build, unless they are stored. It returns their blob and all that they name.
 	Fix(ctx context.Context, record *wire.Build, view *query.View) ([]content.Node, error)
+	// Timings returns those that a build has stored, or nil.
+	Timings(ctx context.Context, record *wire.Build) (*wire.StoredSpans, error)
 }
 
 // A renewal is that of one pin.
@@ -213,20 +214,14 @@ func (r *renewal) addenda(ctx context.Context, record *wire.Build) error {
 	for _, unfinished := range record.GetUnfinishedSteps() {
 		add(unfinished.GetLog(), unfinished.GetFailedAttempts())
 	}
-	if stored := record.GetTimeline(); stored != nil { // which alone names such logs, if it is from before protocol 11
-		var timings *wire.StoredSpans
-		err := r.world.Fetch(ctx, []content.Ref{wire.ToRef(stored)}, func(_ content.Ref, data []byte) (err error) {
-			timings, err = timeline.Decode(data)
-			return err
-		})
-		if load.IgnoreMissing(err) != nil {
-			return err
-		}
-		for _, span := range timings.GetSpans() {
-			add(span.GetStoppedLog(), span.GetFailedAttempts())
-		}
+	timings, err := r.archive.Timings(ctx, record) // which alone name such logs, if they are from before protocol 11
+	if err != nil {
+		return err
 	}
-	_, err := r.stamper.Trees(ctx, named(roots...))
+	for _, span := range timings.GetSpans() {
+		add(span.GetStoppedLog(), span.GetFailedAttempts())
+	}
+	_, err = r.stamper.Trees(ctx, named(roots...))
 	return err
 }
 

@@ -22,6 +22,8 @@ func (bareArchive) Parts(_ context.Context, record *wire.Build) ([]*wire.Build, 
 	return []*wire.Build{record}, nil
 }
 
+func (bareArchive) Timings(context.Context, *wire.Build) (*wire.StoredSpans, error) { return nil, nil }
+
 func (bareArchive) Fix(context.Context, *wire.Build, *query.View) ([]content.Node, error) {
 	return nil, nil
 }

@@ -127,13 +127,18 @@ func TestAttemptsOutlastTheirCountsUntilABuildCanHaveBeenWoundUp(t *testing.T) {
 	if len(r.Stops()) > 0 || r.AttemptsSoFar(&wire.Build{}, r.id) != nil {
 		t.Error("a new epoch or a new build would take the attempts for its own")
 	}
-	if owes, err := r.OwesWindingUp(build); !owes {
+	if owed, err := r.Unwound(build.GetAcceptedIndex()); owed == nil {
 		t.Errorf("nobody is to wind the build up (%v)", err)
+	}
+	begun := &wire.BuildWoundUp{Id: "build", AcceptedIndex: build.GetAcceptedIndex(), Evaluations: 1}
+	r.apply(&wire.Fact{Kind: &wire.Fact_BuildWoundUp{BuildWoundUp: begun}})
+	if owed, err := r.Unwound(build.GetAcceptedIndex()); owed.GetEvaluations() != 1 {
+		t.Errorf("the next leader would find %v (%v)", owed, err)
 	}
 	done := &wire.BuildWoundUp{Id: "build", AcceptedIndex: build.GetAcceptedIndex()}
 	r.apply(&wire.Fact{Kind: &wire.Fact_BuildWoundUp{BuildWoundUp: done}})
 	r.pass(time.Hour)
-	if owes, err := r.OwesWindingUp(build); owes || err != nil || r.HasAttemptsSoFar(build) {
+	if owed, err := r.Unwound(build.GetAcceptedIndex()); owed != nil || err != nil || r.HasAttemptsSoFar(build) {
 		t.Errorf("a row is left (%v)", err)
 	}
 }

@@ -16,16 +16,19 @@ const mostUnfinished = maxTold
 // WindsUp reports whether the cluster's protocol has BuildWoundUp.
 func (s *State) WindsUp() bool { return s.hasRulesOf(11) }
 
-// OwesWindingUp reports whether a finished build has yet to be wound up.
-func (s *State) OwesWindingUp(build *wire.Build) (bool, error) {
-	id, err := s.disk.Get(numbered(disk.PrefixUnwound, build.GetAcceptedIndex()))
-	return id != nil, err
+// Unwound returns what is known of the winding-up of the build with an accepted index, or nil if none is owed.
+func (s *State) Unwound(acceptedIndex uint64) (*wire.BuildWoundUp, error) {
+	value, err := s.disk.Get(numbered(disk.PrefixUnwound, acceptedIndex))
+	if value == nil {
+		return nil, err
+	}
+	return decodeRecord[wire.BuildWoundUp](s.disk, value)
 }
 
-// EachUnwound visits the builds that have yet to be wound up, oldest first. Some may be forgotten.
-func (s *State) EachUnwound(visit func(id string, acceptedIndex uint64)) error {
-	return s.eachNumbered(disk.PrefixUnwound, func(index uint64, id []byte) error {
-		visit(string(id), index)
+// EachUnwound visits the accepted indexes of the builds that have yet to be wound up. Some may be forgotten.
+func (s *State) EachUnwound(visit func(acceptedIndex uint64)) error {
+	return s.eachNumbered(disk.PrefixUnwound, func(index uint64, _ []byte) error {
+		visit(index)
 		return nil
 	})
 }
@@ -45,11 +48,17 @@ func (a *application) beginWindingUp(build *wire.Build) {
 		result.LaterFailures[i] = a.withAttempts(build, later)
 	}
 	build.UnfinishedSteps = withUnfinished(build, asUnfinished(build.GetToldFailures()))
-	a.batch.Set(numbered(disk.PrefixUnwound, build.GetAcceptedIndex()), []byte(build.GetId()))
+	owed := &wire.BuildWoundUp{Id: build.GetId(), AcceptedIndex: build.GetAcceptedIndex()}
+	a.write(numbered(disk.PrefixUnwound, owed.GetAcceptedIndex()), owed)
 }
 
 func (a *application) windUp(fact *wire.BuildWoundUp) Outcome {
-	a.batch.Delete(numbered(disk.PrefixUnwound, fact.GetAcceptedIndex()))
+	key := numbered(disk.PrefixUnwound, fact.GetAcceptedIndex())
+	if fact.GetEvaluations() > 0 {
+		a.write(key, fact)
+		return Outcome{Verdict: Recorded}
+	}
+	a.batch.Delete(key)
 	build := a.build(fact.GetId())
 	if build.GetResult() == nil || build.GetAcceptedIndex() != fact.GetAcceptedIndex() {
 		return Outcome{Verdict: Unknown}
