@@ -82,6 +82,7 @@ type Standing struct {
 	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                                                            // why it holds back, if it does
 	Revoked       map[string]uint64      `protobuf:"bytes,5,rep,name=revoked,proto3" json:"revoked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the generations of the callees that have been revoked
 	Narrow        bool                   `protobuf:"varint,6,opt,name=narrow,proto3" json:"narrow,omitempty"`                                                                             // heartbeats fill its link, so callers should send fewer, and bear more silence
+	Orders        uint64                 `protobuf:"varint,7,opt,name=orders,proto3" json:"orders,omitempty"`                                                                             // how many copies of orders this leader has taken; only users are told. See package rpc/order
 	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`                                                                           // if it is newer than the caller's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -157,6 +158,13 @@ func (x *Standing) GetNarrow() bool {
 		return x.Narrow
 	}
 	return false
+}
+
+func (x *Standing) GetOrders() uint64 {
+	if x != nil {
+		return x.Orders
+	}
+	return 0
 }
 
 func (x *Standing) GetMembers() *MemberList {
@@ -1534,14 +1542,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0fscheduler.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rmembers.proto\"N\n" +
 	"\x12WatchLeaderRequest\x12\x18\n" +
 	"\arelayed\x18\x01 \x01(\bR\arelayed\x12\x18\n" +
-	"\acallees\x18\x02 \x03(\tR\acalleesJ\x04\b\x1e\x10\x1f\"\xab\x02\n" +
+	"\acallees\x18\x02 \x03(\tR\acalleesJ\x04\b\x1e\x10\x1f\"\xc3\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12:\n" +
 	"\arevoked\x18\x05 \x03(\v2 .quarry.v1.Standing.RevokedEntryR\arevoked\x12\x16\n" +
-	"\x06narrow\x18\x06 \x01(\bR\x06narrow\x12/\n" +
+	"\x06narrow\x18\x06 \x01(\bR\x06narrow\x12\x16\n" +
+	"\x06orders\x18\a \x01(\x04R\x06orders\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
