@@ -141,6 +141,8 @@ func (c *Cell) apply(outcome *state.Outcome) {
 		c.dispatcher.Applied(outcome.Fact, entry)
 	case *wire.Fact_StepStopped:
 		c.dispatcher.StopRecorded(outcome.Fact)
+	case *wire.Fact_FailuresTold:
+		c.dispatcher.FailureRecorded(outcome.Fact)
 	case *wire.Fact_BuildAccepted:
 		if outcome.Verdict == state.Recorded {
 			c.admit(outcome.Build, false)

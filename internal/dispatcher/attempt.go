@@ -46,6 +46,8 @@ type attempt struct {
 	failedRuns int              // of its step, before it
 	origin     *wire.Origin     // of a rerun or an adopted attempt, as in its lease
 
+	overShare string // the user for whom the cache had no room, as its report says
+
 	task    *task // nil once nobody waits for it
 	builder *builder
 	owner   *build        // the one build of which its builder knows, for the next epoch; nil if there is none
@@ -77,6 +79,7 @@ type attempt struct {
 	outdatings   int             // refusals for the receipts' age; MaxOutdated fail the step
 
 	proposed  bool // its result or failure is on the way into the ledger
+	keptLate  bool // its failure is kept for inherited builds that have yet to ask
 	stopping  bool // its stop is on the way into the ledger
 	doubted   bool // a failure that it reports may be the farm's
 	repeats   bool // its report may have been counted before it was adopted

@@ -23,12 +23,17 @@ type counts struct {
 	of         map[step.ID]runCounts // as last proposed
 	unrecorded map[uint64]*attempt   // that were stopped or have failed, by proposal
 	recorded   []*attempt            // see settleFailures
+	telling    map[uint64]step.ID    // the FailuresTold facts that are not applied, by proposal
+	untold     map[step.ID]int       // how many of those each step has
 	inherited  []step.ID             // until it is known which of them builds still want
 }
 
 // inheritCounts takes the rows of this cell's steps.
 func inheritCounts(config Config) counts {
-	c := counts{of: map[step.ID]runCounts{}, unrecorded: map[uint64]*attempt{}}
+	c := counts{
+		of: map[step.ID]runCounts{}, unrecorded: map[uint64]*attempt{},
+		telling: map[uint64]step.ID{}, untold: map[step.ID]int{},
+	}
 	for _, row := range config.Stops {
 		id, key := wire.ToDigest(row.GetId()), route.Key(row.GetRoute())
 		if config.Routes.CellOf(key, id) != config.Cell {

@@ -11,12 +11,14 @@ import (
 
 // A failover must add no attempts. Invariant: until the ledger has a failed run's count, and its failure for each
 // build that allows no more, the builder keeps its report and the step does not run again. After a failover, both
-// also wait until the inherited builds have stated their wants, for orphanWait at most.
+// also wait until the inherited builds have stated their wants. The step does so for orphanWait at most. The report
+// stays for as long as that takes, since it is all by which yet another epoch could know of the failure.
 
 // A lateFailure is kept for the inherited builds that have yet to ask for its step again.
 type lateFailure struct {
 	*step.Failure
-	runs int // that have failed for those builds
+	runs int    // that have failed for those builds
+	user string // unless it is empty, the failure is only for that user's builds: see sparesOthers
 }
 
 // fail takes a failure that is the step's own. The attempt has left the task.
@@ -40,7 +42,7 @@ func (bd *board) countFailure(t *task, a *attempt, failure *step.Failure, forgiv
 	if forgiven { // as after a hand-back, inherited builds get the counts and no failure
 		bd.takeover.noteHandBack(t, bd.now)
 	} else if (bd.takeover.wantsPending || !bd.gave(a.name)) && !t.tentative {
-		bd.takeover.noteFailure(t, failure, bd.now)
+		bd.takeover.noteFailure(t, a, failure, bd.now)
 	}
 	waiters := t.waiters()
 	again := forgiven ||
@@ -73,21 +75,25 @@ func (bd *board) failOne(b *build, t *task, failure *step.Failure) {
 }
 
 // sparesOthers takes a failure that came of one user's share of the cache, or an empty user for any other. It reports
-// whether other users wait for the step too. Then only that user's builds fail, and it runs again for the rest.
-func (bd *board) sparesOthers(t *task, user []byte, failure *step.Failure) bool {
+// whether it has failed only that user's builds, so that the step runs again for the rest. That is so unless the step
+// has failed by itself too, and no other user waits. After a failover one may yet come.
+func (bd *board) sparesOthers(t *task, a *attempt, user []byte, failure *step.Failure) bool {
+	a.overShare = string(user)
 	isOther := func(w waiter) bool { return !w.build.dropped && w.build.user != string(user) }
-	if len(user) == 0 || !slices.ContainsFunc(t.waiters(), isOther) {
+	if len(user) == 0 || failure.Name != step.CacheUnavailable && !slices.ContainsFunc(t.waiters(), isOther) {
 		return false
 	}
+	failure.Builder = a.builder.Name
 	for _, w := range slices.Clone(t.waiters()) {
 		if !w.build.dropped && !isOther(w) {
+			bd.recordFailure(t.taskKey, failure, w)
 			bd.failOne(w.build, t, failure)
 		}
 	}
 	return true
 }
 
-// buildsPerFact keeps a failure's fact small enough for no later one to overtake it.
+// buildsPerFact bounds the size of a failure's fact.
 const buildsPerFact = 1000
 
 // recordFailure has later leaders give some builds the same failure, whatever becomes of the step. Those that have
@@ -103,8 +109,24 @@ func (bd *board) recordFailure(key taskKey, failure *step.Failure, spent ...wait
 		failures := []*wire.Failure{wire.ToldFailure(key.id, name, failure)}
 		for builds := range slices.Chunk(byName[name], buildsPerFact) {
 			told := &wire.FailuresTold{Build: builds[0], MoreBuilds: builds[1:], Failures: failures}
-			bd.propose(&wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}})
+			fact := &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}}
+			bd.propose(fact)
+			bd.counts.telling[fact.GetProposal()] = key.id
+			bd.counts.untold[key.id]++
 		}
+	}
+}
+
+// FailureRecorded tells of an applied FailuresTold fact. A large one is applied after facts that were proposed later.
+func (bd *board) FailureRecorded(fact *wire.Fact) {
+	id, own := bd.counts.telling[fact.GetProposal()]
+	if !own {
+		return
+	}
+	delete(bd.counts.telling, fact.GetProposal())
+	if bd.counts.untold[id]--; bd.counts.untold[id] == 0 {
+		delete(bd.counts.untold, id)
+		bd.settleFailures()
 	}
 }
 
@@ -114,6 +136,9 @@ func (bd *board) answerLate(b *build, want step.Want) bool {
 	late, t := bd.takeover.failures[key], bd.tasks.get(key)
 	isTwin := func(a *attempt) bool {
 		return !a.proposed && a.failedRuns == late.FailedRuns && !bd.gave(a.name)
+	}
+	if late.user != "" && late.user != b.user {
+		return false
 	}
 	if late.runs <= want.Command.Handling().Retries || t != nil && slices.ContainsFunc(t.attempts, isTwin) {
 		return false
@@ -130,12 +155,21 @@ func (bd *board) settleFailures() {
 	if bd.takeover.wantsPending && bd.now < orphanWait {
 		return
 	}
-	for _, a := range bd.counts.recorded {
-		a.proposed = false
-		bd.dismiss(a)
+	recorded := bd.counts.recorded
+	bd.counts.recorded = nil
+	for _, a := range recorded {
+		if bd.counts.untold[a.key.id] > 0 {
+			bd.counts.recorded = append(bd.counts.recorded, a)
+			continue
+		}
+		if a.keptLate && bd.takeover.awaitsWants(bd.now) {
+			bd.counts.recorded = append(bd.counts.recorded, a)
+		} else {
+			a.proposed = false
+			bd.dismiss(a)
+		}
 		if t := a.detach(); t != nil {
 			bd.retryIfIdle(t)
 		}
 	}
-	bd.counts.recorded = nil
 }

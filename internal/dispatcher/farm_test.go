@@ -122,6 +122,7 @@ func (f *farm) carryOut(effects dispatcher.Effects) {
 			f.StopRecorded(fact)
 		} else if told := fact.GetFailuresTold(); told != nil {
 			f.told = append(f.told, told.GetBuild()+strings.Join(told.GetMoreBuilds(), ""))
+			f.FailureRecorded(fact)
 		} else if image := fact.GetPlatformImage(); image != nil {
 			f.Fleet.ImageRecorded(image)
 		} else {
@@ -131,7 +132,9 @@ func (f *farm) carryOut(effects dispatcher.Effects) {
 	for _, delivery := range effects.Deliveries {
 		f.answers[delivery.Build] = append(f.answers[delivery.Build], delivery.Answers...)
 	}
-	if slices.ContainsFunc(effects.Facts, func(fact *wire.Fact) bool { return fact.GetStepStopped() != nil }) {
+	if slices.ContainsFunc(effects.Facts, func(fact *wire.Fact) bool {
+		return fact.GetStepStopped() != nil || fact.GetFailuresTold() != nil
+	}) {
 		f.flush()
 	}
 }

@@ -49,7 +49,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.retryIfIdle(t)
 	case len(report.GetFailedFetch()) > 0:
 		d.failFetch(t, a, report.GetFailedFetch(), failure)
-	case d.sparesOthers(t, report.GetOverShare(), failure), d.seekDisk(t, a, report), d.giveMore(t, a, report):
+	case d.sparesOthers(t, a, report.GetOverShare(), failure), d.seekDisk(t, a, report), d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
 		d.handBack(t, a)

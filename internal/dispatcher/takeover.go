@@ -20,9 +20,10 @@ type takeover struct {
 	abandoned     []*task // adopted steps whose waiters have all gone, and that run on while wants are pending
 
 	// These are for the inherited builds that have yet to ask again.
-	earlier  map[step.ID]runCounts
-	failures map[taskKey]lateFailure // of adopted steps that no build had asked for yet
-	noted    time.Duration           // when the latest was added
+	earlier      map[step.ID]runCounts
+	failures     map[taskKey]lateFailure // of adopted steps that no build had asked for yet
+	resumesUntil time.Duration           // the latest of those builds'
+	noted        time.Duration           // when the latest was added
 }
 
 // handOver gives a task the counts that it had under earlier leaders. If it does not resume their work, since it is
@@ -38,10 +39,15 @@ func (to *takeover) handOver(t *task, resumes bool) {
 	}
 }
 
-func (to *takeover) noteFailure(t *task, failure *step.Failure, now time.Duration) {
+func (to *takeover) noteFailure(t *task, a *attempt, failure *step.Failure, now time.Duration) {
 	runs := t.failed + t.uncounted
 	to.earlier[t.id], to.noted = runCounts{failed: runs, handBacks: t.handBacks, failedOn: t.failedOn}, now
-	to.failures[t.taskKey] = lateFailure{failure, runs}
+	to.failures[t.taskKey], a.keptLate = lateFailure{failure, runs, a.overShare}, true
+}
+
+// awaitsWants reports whether some inherited build may yet ask for a step that it waited for in an earlier epoch.
+func (to *takeover) awaitsWants(now time.Duration) bool {
+	return to.wantsPending || to.wantsHeldBack || now < to.resumesUntil
 }
 
 func (to *takeover) noteHandBack(t *task, now time.Duration) {
@@ -134,7 +140,9 @@ const statingLag = time.Second
 // Stated says that a build's evaluator has asked for all that it waits for.
 func (bd *board) Stated(buildID string) {
 	if b := bd.builds[buildID]; b != nil && b.resumesUntil == 0 {
-		b.resumesUntil = bd.now + statingLag
+		if b.resumesUntil = bd.now + statingLag; b.inherited {
+			bd.takeover.resumesUntil = b.resumesUntil
+		}
 	}
 }
 
