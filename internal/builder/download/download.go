@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/mirror"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/version"
@@ -38,6 +39,7 @@ const (
 type Client struct {
 	transport   *http.Transport
 	credentials []Credential
+	checkDisk   func(dir string) error
 }
 
 // NewClient returns a Client that heeds the usual variables for a proxy.
@@ -49,6 +51,7 @@ func NewClient(credentials []Credential) *Client {
 			DisableCompression: true, // the hash is of the bytes as the server has them
 		},
 		credentials: slices.SortedFunc(slices.Values(credentials), narrowestFirst),
+		checkDisk:   shortage.CheckSpareDisk,
 	}
 }
 
@@ -68,6 +71,7 @@ type Request struct {
 type refusal struct {
 	reason  string
 	mayPass bool
+	noRoom  bool          // on this builder's disk
 	pause   time.Duration // that the server asked for
 }
 
@@ -87,6 +91,7 @@ type Result struct {
 type Files = map[string]*outputs.Hasher
 
 // Fetch asks the URLs. If none gives the file, the error is a *step.Failure with the answer of each.
+// But if one lacked room on the disk, it is a plain error with that text, since another builder may have more.
 func (c *Client) Fetch(ctx context.Context, request Request) (Result, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, request.Timeout, errTimeout)
 	defer cancel()
@@ -110,6 +115,8 @@ func (c *Client) Fetch(ctx context.Context, request Request) (Result, error) {
 		failure.Name, failure.Message = step.Timeout, fmt.Sprintf("within %v, %s", request.Timeout, failure.Message)
 	} else if cause != nil {
 		return Result{}, cause
+	} else if slices.ContainsFunc(answers, func(r *refusal) bool { return r.noRoom }) {
+		return Result{}, errors.New(failure.Message)
 	}
 	return Result{}, failure
 }
@@ -144,7 +151,7 @@ func (c *Client) try(ctx context.Context, request Request, from string) (_ Files
 	}
 	defer func() { err = cmp.Or(err, file.Close()) }()
 	hashed, long := outputs.NewHasher(), sha512.New()
-	to := io.MultiWriter(file, hashed)
+	to := io.MultiWriter(&sparingFile{file: file, checkDisk: c.checkDisk}, hashed)
 	if request.Integrity.Hash == step.SHA512 {
 		to = io.MultiWriter(to, long)
 	}
@@ -167,6 +174,27 @@ func (c *Client) try(ctx context.Context, request Request, from string) (_ Files
 		return nil, refusef("it gave %s", got)
 	}
 	return Files{"": hashed}, os.Rename(file.Name(), output)
+}
+
+// A sparingFile gives up before it has filled the disk, which would cost the builder its cache and its other steps.
+type sparingFile struct {
+	file      *os.File
+	checkDisk func(dir string) error
+	written   int64
+}
+
+func (f *sparingFile) Write(data []byte) (int, error) {
+	const checkEvery = 1 << 20
+	before := f.written
+	if f.written += int64(len(data)); f.written/checkEvery > before/checkEvery {
+		if err := f.checkDisk(filepath.Dir(f.file.Name())); errors.Is(err, shortage.ErrDiskFull) {
+			reason := fmt.Sprintf("the builder's disk had no room for more than %d MiB of it", before>>20)
+			return 0, cmp.Or[error](f.file.Truncate(0), &refusal{reason: reason, noRoom: true})
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return f.file.Write(data)
 }
 
 // checkUnchanged keeps a server from being blamed for the builder's disk.

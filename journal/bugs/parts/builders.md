@@ -104,3 +104,4 @@
 | [A test that failed by itself got silent runs](../own-failures-repeated.md) | Only evidence from outside earns a run that is no attempt. |
 | [A fetch recorded other bytes than it verified](../fetch-records-rot.md) | The output is made of the digests from the verified stream. |
 | [Two clocks were compared in a time namespace](../two-clocks.md) | A builder's instants are the machine's. |
+| [An endless URL failed fetches that had a sound one](../endless-url-fills-the-disk.md) | A download stops before the disk is full. |
