@@ -114,6 +114,7 @@ func (p *planner) choose(root *goPackage) (flags []string, isChosen bool) {
 // addRuns adds the step whose last command runs the tests of a package, as often as was chosen.
 func (d *draft) addRuns(importPath string, flags ...string) (verdicts []string) {
 	name, choice := "test "+importPath, d.planner.choice
+	d.step.Reproducible = new(false) // whatever a test leaves in the project, such as a log, is part of its output
 	if d.planner.Choice == "" {
 		return []string{d.add(name)}
 	}

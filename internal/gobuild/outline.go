@@ -89,7 +89,9 @@ func outlineGo(name string, text []byte) []byte {
 			}
 		}
 	}
-	return slices.Concat(text[:offset(end)], []byte("\n"), rest, embedLines(text[offset(end):]))
+	// Up to Go 1.25, go looks for no //go:embed unless a declaration follows the imports.
+	const last = "var _ int\n"
+	return slices.Concat(text[:offset(end)], []byte("\n"), rest, embedLines(text[offset(end):]), []byte(last))
 }
 
 func embedLines(text []byte) (lines []byte) {
@@ -127,6 +129,13 @@ func layOutOutline() error {
 	for _, name := range names.Files {
 		name = path.Join(projectInput, name)
 		err = cmp.Or(err, os.WriteFile(name, outlines[name], 0o666))
+	}
+	for _, odd := range names.Odd {
+		if name := path.Join(projectInput, string(odd.Name)); odd.IsDir {
+			err = cmp.Or(err, os.Mkdir(name, 0o777))
+		} else {
+			err = cmp.Or(err, os.WriteFile(name, []byte(odd.Refusal), 0o666))
+		}
 	}
 	for name, text := range names.Refusals {
 		err = cmp.Or(err, os.WriteFile(path.Join(projectInput, name), []byte(text), 0o666))

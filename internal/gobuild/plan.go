@@ -260,7 +260,8 @@ func (p *planner) tests(root *goPackage) (verdicts []string) {
 	case root.hasTests():
 		d := p.draftOf(last)
 		d.seeEverything()
-		d.Commands[len(d.Commands)-1].Dir = root.Dir
+		run := &d.Commands[len(d.Commands)-1]
+		run.Verb, run.Dir = testVerb, root.Dir
 		verdicts = d.addRuns(root.ImportPath, flags...)
 	default:
 		verdicts = append(verdicts, p.archive(last).outputs)

@@ -25,6 +25,8 @@ type recipeStep struct {
 	Attempts  int               `json:"attempts,omitempty"`
 	Reports   map[string]string `json:"reports,omitempty"`
 	Fetch     *vendoring.Fetch  `json:"fetch,omitempty"`
+
+	Reproducible *bool `json:"reproducible,omitempty"`
 }
 
 // A Recipe is ready to be encoded as JSON.

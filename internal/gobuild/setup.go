@@ -3,6 +3,7 @@ package gobuild
 // This file writes the recipe of "quarry init", on the machine of the user.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,10 +52,11 @@ func IsProject(dir string) bool {
 
 // Setup returns the recipe for a project.
 func Setup(ctx context.Context, request Request) (*Recipe, error) {
-	dir, err := filepath.Abs(request.Dir)
-	if err == nil {
-		dir, err = filepath.EvalSymlinks(dir)
+	spelled, err := filepath.Abs(request.Dir)
+	if err != nil {
+		return nil, err
 	}
+	dir, err := filepath.EvalSymlinks(spelled)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +66,9 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 		return nil, err
 	} else if release, _, _ := strings.Cut(settings["GOVERSION"], " "); version.Compare(release, oldestGo) < 0 {
 		return nil, fmt.Errorf("your go is %s, and this needs %s or a later release", settings["GOVERSION"], oldestGo)
+	}
+	if err := checkSpelling(ctx, goCommand{program: "go", dir: spelled}, dir, settings["GOWORK"]); err != nil {
+		return nil, err
 	}
 	env, err := record(ctx, tool, settings, request.Flags)
 	if err != nil {
@@ -77,6 +82,9 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 	}
 	found, err := readModules(dir, goWork)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkLinks(dir, found); err != nil {
 		return nil, err
 	}
 	tool.env = []string{"GOFLAGS=" + env["GOFLAGS"]}
@@ -105,6 +113,41 @@ func Setup(ctx context.Context, request Request) (*Recipe, error) {
 	}
 	r.Image, r.Steps["survey"], r.Steps[configureStep] = request.Image, survey, configure
 	return r, nil
+}
+
+// checkSpelling asks go in the directory as the user names it, above which it looks for a go.work. Steps have only the
+// real one, dir, for which go has named goWork.
+func checkSpelling(ctx context.Context, tool goCommand, dir, goWork string) error {
+	if tool.dir == dir {
+		return nil
+	}
+	settings, err := tool.settings(ctx)
+	if err != nil {
+		return err
+	}
+	own := settings["GOWORK"]
+	above, _ := filepath.EvalSymlinks(filepath.Dir(own)) // go has just looked there
+	if own == goWork || own != "" && filepath.Join(above, filepath.Base(own)) == goWork {
+		return nil
+	}
+	return fmt.Errorf("%s leads through a link to %s, and go uses %s in the first but %s in the second; "+
+		"put the module itself in the link's place, or set GOWORK=off",
+		tool.dir, dir, cmp.Or(own, "no go.work"), cmp.Or(goWork, "no go.work"))
+}
+
+// checkLinks refuses a module that steps would find as a link to nothing.
+func checkLinks(dir string, found *modules) error {
+	paths := slices.Concat([]string{dir}, found.mains, found.replacing)
+	for _, name := range found.mains {
+		resolved, err := filepath.EvalSymlinks(name)
+		isCovered := slices.ContainsFunc(paths, func(other string) bool { return other != name && within(name, other) })
+		isThere := slices.ContainsFunc(paths, func(other string) bool { return within(resolved, other) })
+		if err == nil && isCovered && !isThere {
+			return fmt.Errorf("the module %s leads through a link to %s, which steps do not have; "+
+				"put the module itself there, or name its real place in go.work", name, resolved)
+		}
+	}
+	return nil
 }
 
 // record returns the variables that make go in a step act as it does here.

@@ -130,8 +130,8 @@ func (p *planner) vet(a *action) string {
 		}
 	}
 	facts := map[string]string{}
-	for importPath, file := range a.vet.PackageFile {
-		objdir := path.Dir(file) + "/"
+	for _, importPath := range slices.Sorted(maps.Keys(a.vet.PackageFile)) { // the order can decide the names of steps
+		objdir := path.Dir(a.vet.PackageFile[importPath]) + "/"
 		hasFacts := !p.packages[importPath].usesCgo() || !p.packages[importPath].Standard // of those few, vet learns nothing
 		if other := p.script.byObjdir[actionKey{vetting, objdir}]; other != nil && hasFacts {
 			facts[importPath] = d.takeOutput(p.vet(other), factsOut, p.archive(p.script.byObjdir[actionKey{compiling, objdir}]))

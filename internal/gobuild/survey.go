@@ -30,14 +30,35 @@ type listing struct {
 	Links map[string]string
 	// Refusals are Go files that do not parse, so that go fails each package that needs theirs, and quotes the reason.
 	Refusals map[string]string
+	Odd      []oddName `json:",omitempty"` // parents first
+}
+
+// An oddName is not UTF-8, so no recipe can name it as an input. go sees it all the same, and decides if it matters.
+type oddName struct {
+	Name    []byte
+	IsDir   bool
+	Refusal string // as in a listing, if it is a Go file
 }
 
 const refusalMark = "quarry refuses: "
 
+// isSource reports whether go may compile a file with that ending.
+func isSource(name string) bool {
+	empty := func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("")), nil }
+	matches, _ := (&build.Context{OpenFile: empty}).MatchFile("", "a"+path.Ext(name))
+	return matches
+}
+
+// refuseName takes a source whose name is odd. The Go file that stands for it keeps the constraints in that name.
+func (l *listing) refuseName(name string) {
+	const format = "%sthe name of %s is not UTF-8, so no step can be given that file; rename it"
+	refusal := strconv.Quote(fmt.Sprintf(format, refusalMark, strings.ToValidUTF8(name, "?")))
+	l.Odd = append(l.Odd, oddName{Name: []byte(strings.TrimSuffix(name, path.Ext(name)) + ".go"), Refusal: refusal})
+}
+
 // refuseLink takes a link that leads to nothing in the project. go would pass over it, unless it is a Go file.
 func (l *listing) refuseLink(name string) {
-	empty := func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("")), nil }
-	if isSource, _ := (&build.Context{OpenFile: empty}).MatchFile("", "a"+path.Ext(name)); isSource {
+	if isSource(name) {
 		const format = "%s%s is a link to %s, which is not in the project; steps have only the project, so put the file there"
 		l.Refusals[strings.TrimSuffix(name, ".go")+".go"] = strconv.Quote(fmt.Sprintf(format, refusalMark, name, l.Links[name]))
 		delete(l.Links, name)
@@ -93,13 +114,20 @@ func (o Options) readModules(input string) (*modules, error) {
 // list also returns the files that go may read: all that lie beside a Go file, and those about modules.
 func list(root string) (names listing, outlined []string, err error) {
 	names.Links, names.Refusals = map[string]string{}, map[string]string{}
-	var readable, strays []string
+	var readable, strays, odd []string
 	hasGo := map[string]bool{}
 	err = filepath.WalkDir(root, func(full string, entry fs.DirEntry, err error) error {
 		name := strings.TrimPrefix(full, root+"/")
 		switch {
-		case err != nil || full == root || !utf8.ValidString(name): // go can neither compile nor embed such a file
+		case err != nil || full == root:
 			return err
+		case !utf8.ValidString(name):
+			names.Odd = append(names.Odd, oddName{Name: []byte(name), IsDir: entry.IsDir()})
+			if entry.IsDir() {
+				return nil
+			} else if isSource(name) {
+				odd = append(odd, name)
+			}
 		case entry.IsDir():
 			names.Dirs = append(names.Dirs, name)
 			return nil
@@ -116,6 +144,11 @@ func list(root string) (names listing, outlined []string, err error) {
 		hasGo[path.Dir(name)] = hasGo[path.Dir(name)] || strings.HasSuffix(name, ".go")
 		return err
 	})
+	for _, name := range odd {
+		if hasGo[path.Dir(name)] {
+			names.refuseName(name)
+		}
+	}
 	for _, name := range strays {
 		if hasGo[path.Dir(name)] {
 			names.refuseLink(name)

@@ -10,11 +10,13 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/rogpeppe/go-internal/cache"
 	"golang.org/x/mod/sumdb/dirhash"
@@ -62,6 +64,7 @@ const (
 	stampVerb    verb = "stamp"     // file: completes its build ID
 	runVerb      verb = "run"       // program, argument...
 	tryVerb      verb = "try"       // likewise, but it may fail
+	testVerb     verb = "test"      // likewise, but it may not fail, nor leave a process on its output
 	seedVerb     verb = "seed"      // puts the archives of this step in the cache of go
 	exportVerb   verb = "export"    // go, argument...: takes the archive whose path it prints
 	cgoFilesVerb verb = "cgo files" // go, argument...: has vet read the files that it lists
@@ -99,7 +102,7 @@ func Perform() error {
 	} else if p.Suite == "" {
 		return p.doAll()
 	}
-	if p.log, err = os.Create(workDir + "log"); err != nil { // a pipe would be held open by what a test leaves running
+	if p.log, err = os.Create(workDir + "log"); err != nil {
 		return err
 	}
 	defer p.log.Close()
@@ -168,6 +171,8 @@ func (p *performance) do(c command) error {
 			return fmt.Errorf("%s: %w", path.Base(c.Args[0]), err)
 		}
 		return nil
+	case testVerb:
+		return p.test(c)
 	case tryVerb:
 		_ = p.process(c).Run() // go ignores how vet fares with a package that is only imported
 		return nil
@@ -185,6 +190,34 @@ func (p *performance) do(c command) error {
 		return cmp.Or(rewrite(workDir+"_pkg_.a", outDir+archiveOut, change), writeFile(outDir+actionOut, p.action[:]))
 	}
 	return errors.New(c.Args[0])
+}
+
+// test runs a test program as go does, which reads its output to the end.
+func (p *performance) test(c command) error {
+	process := p.process(c)
+	output := &struct{ io.Writer }{p.log} // which takes a pipe
+	process.Stdout, process.Stderr, process.WaitDelay = output, output, waitDelay(c.Args)
+	switch err := process.Run(); {
+	case errors.Is(err, exec.ErrWaitDelay):
+		return fmt.Errorf("*** Test I/O incomplete %v after exiting", process.WaitDelay)
+	case err != nil:
+		return fmt.Errorf("%s: %w", path.Base(c.Args[0]), err)
+	}
+	return nil
+}
+
+// waitDelay is how long go waits for a test's output after its exit, or 0 for ever. go prints that nowhere.
+func waitDelay(arguments []string) time.Duration {
+	var timeout time.Duration
+	for _, argument := range arguments {
+		if value, ok := strings.CutPrefix(argument, "-test.timeout="); ok {
+			timeout, _ = time.ParseDuration(value) // go has read it
+		}
+	}
+	if timeout <= 0 {
+		return 0
+	}
+	return max(timeout/10, 5*time.Second)
 }
 
 func rewrite(from, to string, change func([]byte) []byte) error {

@@ -39,6 +39,7 @@ func buildMonorepo(t *testing.T, w *harness.Workspace) {
 
 	runBlock(t, w, "cd copy; export GOFLAGS= GOTOOLCHAIN=local\n"+blocksOf(t, "docs/monorepo.md")[0], 0)
 	equal(t, "the page", w.Read("out/index.html"), "<p>There are 168 primes, at most 20 apart.</p>\n")
+	w.Build("copy/build.json", "--check")
 	w.Shell("sed -i s/apart/away/ copy/web/page.ts")
 	equal(t, "steps after an edit", ranOf(w, w.Build("copy/build.json"), ""), "page, tsc")
 

@@ -59,3 +59,8 @@
 | [A translated `make` replaces a program that was edited by hand](../translation-edited-program.md) | |
 | [A test passed without a file that it had looked for](../test-lacked-a-file.md) | It gets all of `all`, or proves that it needs less. |
 | [`quarry test` ran a command that nobody had asked for](../test-ran-an-unasked-command.md) | Outside `all`, a test gets only its own programs. |
+| [Go's generator and tests did not repeat](../go-generator-varied.md) | Imports are taken in order, and a test is marked as unreproducible. |
+| [`//go:embed` did not compile with Go 1.24 or 1.25](../go-embed-on-older-go.md) | An outline ends with a declaration. |
+| [A Go workspace behind a link was passed over](../go-workspace-behind-a-link.md) | `init` asks go in both directories, and refuses if they differ. |
+| [A Go file whose name is not UTF-8 was dropped](../go-drops-odd-names.md) | go sees the name, and the package is refused if it needs the file. |
+| [A Go test that left a process passed](../go-test-leaves-a-process.md) | Its output is read to the end, for as long as go waits. |
