@@ -69,7 +69,7 @@ func (s *scheduler) enforceRevocations(ctx context.Context) {
 func (t *term) revoke(ctx context.Context, name string, generation uint64) error {
 	revocation := &wire.Revocation{Name: name, Generation: generation, Authority: t.config.Credential.AuthorityID()}
 	fact := &wire.Fact{Kind: &wire.Fact_Revoked{Revoked: revocation}}
-	return t.record(ctx, fact, func() bool { return t.recordedRevocations()[name] >= generation })
+	return t.record(ctx, fact)
 }
 
 func isMember(members cluster.Members, name string) bool {
@@ -167,7 +167,7 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 
 func (t *term) useToken(ctx context.Context, token string, key []byte) error {
 	fact := &wire.Fact{Kind: &wire.Fact_TokenUsed{TokenUsed: &wire.TokenUsed{Token: token, Key: key}}}
-	err := t.record(ctx, fact, func() bool { return t.ledger.State().TokenKey(token) != nil })
+	err := t.record(ctx, fact)
 	if err == nil && !bytes.Equal(t.ledger.State().TokenKey(token), key) {
 		return status.Error(codes.PermissionDenied, "this token has been used. If that was not you, have an admin revoke its name")
 	}

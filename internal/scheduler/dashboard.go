@@ -17,7 +17,7 @@ func (t *term) setDashboard(ctx context.Context, address string) error {
 		address = parsed.String()
 	}
 	fact := &wire.Fact{Kind: &wire.Fact_DashboardNamed{DashboardNamed: &wire.DashboardNamed{Url: address}}}
-	return t.record(ctx, fact, func() bool { return t.ledger.State().Dashboard() == address })
+	return t.record(ctx, fact)
 }
 
 // pageOf returns the address of a build's page, or "" if the cluster names no dashboard.

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -113,21 +112,18 @@ func (e *eventStream) finish(ctx context.Context) (complete bool, err error) {
 }
 
 // recordFailures makes some failures outlast this leader, unless the build has ended.
-func (e *eventStream) recordFailures(ctx context.Context, failures []*wire.Failure) (err error) {
+func (e *eventStream) recordFailures(ctx context.Context, failures []*wire.Failure) error {
 	t, told := e.term, &wire.FailuresTold{Build: e.build, Failures: failures[:min(len(failures), graph.MaxFailures)]}
 	fact := &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}}
 	if len(failures) == 0 {
 		return nil
 	}
-	shown := func() bool {
-		var record *wire.Build
-		record, err = t.ledger.State().Build(told.GetBuild())
-		return !slices.ContainsFunc(told.GetFailures(), func(f *wire.Failure) bool { return !state.HasTold(record, f) })
+	record, err := t.ledger.State().Build(told.GetBuild())
+	if err != nil {
+		return err
 	}
-	if !shown() {
-		if err := t.apply(ctx, fact, shown); err != nil {
-			return err
-		}
+	if slices.ContainsFunc(told.GetFailures(), func(f *wire.Failure) bool { return !state.HasTold(record, f) }) {
+		return t.record(ctx, fact)
 	}
-	return cmp.Or(err, t.ledger.Confirm(ctx))
+	return t.ledger.Confirm(ctx)
 }

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"context"
-	"slices"
 
 	"github.com/quarrylabs/quarry/internal/mirror"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -14,5 +13,5 @@ func (t *term) setFetchFrom(ctx context.Context, prefixes []string) error {
 		return invalid(err)
 	}
 	fact := &wire.Fact{Kind: &wire.Fact_FetchAllowed{FetchAllowed: &wire.FetchAllowed{Prefixes: prefixes}}}
-	return t.record(ctx, fact, func() bool { return slices.Equal(t.ledger.State().FetchFrom(), prefixes) })
+	return t.record(ctx, fact)
 }

@@ -106,15 +106,15 @@ func (t *term) checkRecorded(ctx context.Context, ids []step.ID) error {
 
 // addRule returns the rule as the ledger has it, once that is safe.
 func (t *term) addRule(ctx context.Context, rule *wire.QuarantineRule) (*wire.QuarantineRule, error) {
-	var added *wire.QuarantineRule
-	err := t.record(ctx, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: rule}}, func() bool {
-		added = t.ledger.State().Rule(rule.GetKey())
-		return added != nil
-	})
-	if added != nil {
-		slog.Info("quarantined", "admin", added.GetAdmin(), "steps", len(added.GetSteps()), "builder", added.GetBuilder())
+	if err := t.apply(ctx, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: rule}}); err != nil {
+		return nil, err
 	}
-	return added, err
+	added := t.ledger.State().Rule(rule.GetKey())
+	if added == nil {
+		return nil, status.Error(codes.Internal, "the ledger has not taken the rule")
+	}
+	slog.Info("quarantined", "admin", added.GetAdmin(), "steps", len(added.GetSteps()), "builder", added.GetBuilder())
+	return added, t.ledger.Confirm(ctx)
 }
 
 // Quarantines implements wire.RemediesServer.

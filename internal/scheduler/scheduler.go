@@ -211,6 +211,7 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 			t.events.ready.raise()
 		}
 		t.applied.raise()
+		t.proposals.applied(outcomes)
 		s.counters.applied(outcomes)
 	} else {
 		s.noteFinished(outcomes)

@@ -206,13 +206,11 @@ func (t *term) storeListing(
 	}
 	id := record.GetId()
 	fact := &wire.Fact{Kind: &wire.Fact_BuildListed{BuildListed: &wire.BuildListed{Id: id, Listing: wire.FromRef(ref)}}}
-	var now *wire.Build
-	forgotten := func() bool { return now.GetAcceptedIndex() != record.GetAcceptedIndex() }
-	recording := t.record(ctx, fact, func() bool {
-		now, err = t.ledger.State().Build(id)
-		return forgotten() || now.GetListing() != nil
-	})
-	if err = cmp.Or(recording, err); err == nil && forgotten() {
+	if err := t.record(ctx, fact); err != nil {
+		return nil, err
+	}
+	now, err := t.ledger.State().Build(id)
+	if err == nil && now.GetAcceptedIndex() != record.GetAcceptedIndex() {
 		err = status.Errorf(codes.NotFound, "build %s has just been forgotten", id)
 	}
 	return now, err

@@ -23,6 +23,7 @@ type term struct {
 	snapshots *snapshotCache
 	answers   answerRoom
 	applied   broadcast
+	proposals proposals
 	losses    losses
 	stuckPins stuckPins
 	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
@@ -73,23 +74,6 @@ func (t *term) Stopwatch() time.Duration { return time.Duration(t.ledger.Stopwat
 func (t *term) Backlog() time.Duration { return t.ledger.Backlog().Wait }
 
 func (t *term) Propose(facts ...*wire.Fact) { t.ledger.Propose(t.number, facts...) }
-
-// apply proposes a fact, and returns once the state shows it.
-func (t *term) apply(ctx context.Context, fact *wire.Fact, shown func() bool) error {
-	if err := t.checkFits(fact); err != nil {
-		return err
-	}
-	t.Propose(fact)
-	return t.applied.until(ctx, shown)
-}
-
-// record is apply for a fact that a client will be told of.
-func (t *term) record(ctx context.Context, fact *wire.Fact, shown func() bool) error {
-	if err := t.apply(ctx, fact, shown); err != nil {
-		return err
-	}
-	return t.ledger.Confirm(ctx)
-}
 
 func (t *term) Confirm(assurance leader.Assurance, done func()) {
 	barrier := [...]func(context.Context) error{

@@ -40,9 +40,10 @@ func (s *bareScheduler) Lead(number uint64) {
 
 func (s *bareScheduler) Follow() { s.current.Swap(nil).end() }
 
-func (s *bareScheduler) Applied([]ledger.Outcome) {
+func (s *bareScheduler) Applied(outcomes []ledger.Outcome) {
 	if t := s.current.Load(); t != nil {
 		t.applied.raise()
+		t.proposals.applied(outcomes)
 	}
 }
 
@@ -140,7 +141,7 @@ func TestNoClientIsToldWithoutTheWitnesses(t *testing.T) {
 			})
 		}
 		go func() {
-			if present.record(present.ctx, fact, shown) == nil {
+			if present.record(present.ctx, fact) == nil {
 				present.post(tell("recorded"))
 			}
 		}()

@@ -88,10 +88,7 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *lead
 		return nil
 	}
 	fact := &wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: kept.GetTimeline()}}}
-	return t.apply(ctx, fact, func() bool {
-		record, _ := t.ledger.State().Build(id) // nil if it is forgotten or unreadable, and then no timings can be shown
-		return record == nil || record.GetTimeline() != nil
-	})
+	return t.apply(ctx, fact)
 }
 
 // Timeline implements wire.InsightServer.

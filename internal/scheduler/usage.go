@@ -117,15 +117,11 @@ func (t *term) keepUsage() error {
 
 // closePage is keepUsage for one who holds the lock. With early, the page need not be due.
 func (t *term) closePage(early bool) error {
-	state := t.ledger.State()
-	changes, number := t.usage.Close(t.moment(), state.Retention(), early)
+	changes := t.usage.Close(t.moment(), t.ledger.State().Retention(), early)
 	if changes == nil {
 		return nil
 	}
-	return t.apply(t.ctx, &wire.Fact{Kind: &wire.Fact_UsageNoted{UsageNoted: changes}}, func() bool {
-		has, err := state.HasUsagePage(number)
-		return has || err != nil
-	})
+	return t.apply(t.ctx, &wire.Fact{Kind: &wire.Fact_UsageNoted{UsageNoted: changes}})
 }
 
 // Usage implements wire.InsightServer.

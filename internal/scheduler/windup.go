@@ -192,7 +192,7 @@ func (t *term) evaluateToWindUp(ctx context.Context, record *wire.Build) (lines 
 	}
 	begun := &wire.BuildWoundUp{Id: record.GetId(), AcceptedIndex: index, Evaluations: count}
 	fact := &wire.Fact{Kind: &wire.Fact_BuildWoundUp{BuildWoundUp: begun}}
-	if err := t.apply(ctx, fact, func() bool { return t.unwound(index).GetEvaluations() == count }); err != nil {
+	if err := t.apply(ctx, fact); err != nil {
 		return nil, err
 	}
 	err = t.query(ctx, record, func(view *query.View) (err error) {

@@ -99,25 +99,26 @@ func (l *Log) Skip(finishedIndex uint64) {
 }
 
 // Close closes the open page, merges the pages that have aged, and drops those that are older than the retention time.
-// It returns what the ledger must do likewise, and the new page's number. It returns nil if nothing has happened
+// It returns what the ledger must do likewise. It returns nil if nothing has happened
 // and the page is young, or if the page is empty and early is set.
-func (l *Log) Close(now Moment, retention time.Duration, early bool) (changes *wire.UsageNoted, number uint64) {
+func (l *Log) Close(now Moment, retention time.Duration, early bool) *wire.UsageNoted {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	young := now.Stopwatch.Microseconds()-l.open.began < idleInterval.Microseconds()
 	if !l.lively && young && (!early || len(l.open.points) == 0) {
-		return nil, 0
+		return nil
 	}
+	var number uint64
 	if len(l.closed) > 0 {
 		number = l.closed[len(l.closed)-1].number + 1
 	}
-	changes = &wire.UsageNoted{Pages: map[uint64][]byte{}, Summed: l.summed}
+	changes := &wire.UsageNoted{Pages: map[uint64][]byte{}, Summed: l.summed}
 	l.age(now, retention, changes.GetPages())
 	l.open.extent = l.open.with(extentAt(now))
 	l.closed = append(l.closed, l.open.close(number))
 	changes.Pages[number] = l.closed[len(l.closed)-1].data
 	l.open, l.summed, l.lively = newPage(extentAt(now)), nil, false
-	return changes, number
+	return changes
 }
 
 // age puts the pages that it changes in changed, and nil for those that it drops.

@@ -32,7 +32,7 @@ func newFarm(t testing.TB) *farm {
 func (f *farm) pass(length time.Duration, load *wire.ClusterSnapshot) {
 	f.now = Moment{f.now.Clock.Add(length), f.now.Stopwatch + length}
 	f.Sample(f.now.Clock, length, load, func(build string) []string { return []string{"build=" + build, wire.PartOf} })
-	changes, _ := f.Close(f.now, week, true)
+	changes := f.Close(f.now, week, true)
 	for number, page := range changes.GetPages() {
 		if f.stored[number] = page; page == nil {
 			delete(f.stored, number)

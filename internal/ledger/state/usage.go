@@ -57,9 +57,3 @@ func (a *application) noteUsage(fact *wire.UsageNoted) Outcome {
 	}
 	return Outcome{Verdict: Recorded}
 }
-
-// HasUsagePage reports whether a page is stored.
-func (s *State) HasUsagePage(number uint64) (bool, error) {
-	page, err := s.disk.Get(numbered(disk.PrefixUsage, number))
-	return page != nil, err
-}

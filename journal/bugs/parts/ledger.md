@@ -57,3 +57,4 @@
 | [Each difference wrote a build's failures again](../differences-rewrite-failures.md) | A record is stored without its told failures |
 | [A leader that could commit nothing kept the lead](../leader-that-commits-nothing.md) | It resigns after 3 s of stuck entries, however the others are placed. |
 | [A key went back to the build that `--again` had replaced](../key-goes-back.md) | Its row outlasts the first build. |
+| [One of several orders at once waited a minute](../two-orders-hang-one.md) | It waits for its own fact, and not for the state to show it. |
