@@ -59,6 +59,7 @@ func (t *term) startCell(appointment leader.Appointment) (leader.CellStream, own
 	epoch := appointment.Epoch
 	ctx, hangUp := context.WithCancel(t.ctx)
 	t.epochs[epoch] = ctx
+	t.strays.noteEpoch(appointment.Routes.Cells(), time.Now())
 	context.AfterFunc(ctx, func() {
 		t.post(func() {
 			delete(t.epochs, epoch)

@@ -35,6 +35,7 @@ type term struct {
 	unstored map[uint64]*leader.Build // whose timings are on their way into the cache, by their acceptance's index
 
 	epochs map[message.Epoch]context.Context // of the cells; each ends when the leader gives it up
+	strays strays
 }
 
 func startTerm(s *scheduler, number uint64) *term {

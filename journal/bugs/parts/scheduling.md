@@ -93,3 +93,4 @@
 | [Waiting steps killed a small host of cells](../small-host-of-cells.md) | The smallest scheduler sets their memory. |
 | [`logs -f` glued two attempts' logs together](../followed-log-spliced.md) | A reader goes on in a stored log only if it has seen its start. |
 | [An excused failure failed its build after a failover](../excused-failure-returned.md) | It is no event, so the ledger is not told of it. |
+| [A cell that was cut off asked a forbidden mirror](../cut-cell-asks-a-forbidden-mirror.md) | `fetch-from` waits for every cell, and for builders that may be with a replaced one. |
