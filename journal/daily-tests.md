@@ -27,7 +27,7 @@ The client judges, and not the step, so that a test's identity does not depend o
 - Each of RocksDB's tests ran three times, and then failed. CTest asks for the status of each program that lists tests, which passed for a [comparison of times](translation-two-orders.md). Undoing a run then tried to date `/tmp`, which a step does not own. Both were true of the output `tests` too.
 - A pattern was matched against `twin (2)`, the step's name for Meson's second test of that name, and so missed it.
 
-**Shards** use GoogleTest's variables. Whether a program heeds them is known only once it is built, so the step looks for the variable's name in it. Otherwise the first shard does all.
+**Shards** at first used GoogleTest's variables, which [reached too far](bugs/shards-reached-children.md). Whether a program is GoogleTest's is known only once it is built, so the step looks for a variable's name in it. Otherwise the first shard does all.
 
 ## The whole tree, unless the user chooses
 

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -48,8 +49,9 @@ Its outputs are "tests" and each TARGET, which is a file's path in the build
 directory, or CMake's name for a program or library. With no TARGET, that whole
 directory is the output "build-directory". Any other target, and "install", can
 be built by its name all the same.
-Each OPTION goes to cmake, or to 'meson setup'. Those find DIR at /build/project,
-so its path is replaced with that. They find no other file of this machine.
+Each OPTION goes to cmake, or to 'meson setup', which start in DIR. They find it at
+/build/project, so its path is replaced with that. They find no other file of this
+machine.
 In a git checkout, the project gets git's answers at each build: its commit, its
 description, and whether it is dirty. For that, the newest commits are uploaded,
 without their files, and every user of the cluster can read them.
@@ -154,16 +156,15 @@ func (c *initCommand) has(name string) bool {
 	return err == nil
 }
 
-// script configures and translates. A project that has the files of both tools gets CMake.
+// script configures and translates. The tool starts in the project, as the user's would. A project that has the files
+// of both gets CMake.
 func (c *initCommand) script(targets, options []string) (string, error) {
-	configure, translation := "cmake -G Ninja -S project -B build", "./quarry ninja -C build --recipe generated.json all"
+	configure, translation := "cmake -G Ninja -S . -B ../build", "./quarry ninja -C build --recipe generated.json all"
 	if !c.has("CMakeLists.txt") {
 		if !c.has("meson.build") {
 			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build, nor a go.mod", c.dir)
 		}
-		configure, translation = "./quarry meson -- setup build project", translation+" "+generator.MesonsTests
-	} else { // "quarry meson" does this itself
-		configure = "./quarry " + offline.WatchVerb + "; " + configure
+		configure, translation = "../quarry meson -- setup ../build .", translation+" "+generator.MesonsTests
 	}
 	if c.preset != "" { // the generator and the directories above overrule its own
 		options = append([]string{"--preset=" + c.preset}, options...)
@@ -179,7 +180,20 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 	if c.platform != "" {
 		translation += " " + command.Join("--platform="+c.platform)
 	}
-	return configure + "; " + translation, nil
+	return "./quarry " + offline.WatchVerb + "; (cd project && " + configure + "); " + translation, nil
+}
+
+var pathOutside = lazy.Regexp(`(?:^|[=;:,\s'"\[])(?:-\w+)?((?:[^=;:,\s'"\[]*/)?\.\.(?:/[^;:,\s'"\]]*)?)`)
+
+// checkPaths refuses a relative path that leads to something beside the project. A step would find nothing there.
+func checkPaths(options []string, project string) error {
+	for _, match := range pathOutside().FindAllStringSubmatch(strings.Join(options, " "), -1) {
+		if _, err := os.Stat(project + "/" + match[1]); err == nil && !filepath.IsLocal(match[1]) {
+			return usageErrorf("%s lies outside the project, so no step would find it; move it into the project, "+
+				"or give an absolute path that the builders have", match[1])
+		}
+	}
+	return nil
 }
 
 // movedOptions spells the paths in the project as its steps find them.
@@ -205,7 +219,7 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 	targets = slices.DeleteFunc(targets, func(target string) bool { return target == "clean" || goal.IsInstall(target) })
 	resolved, _ := filepath.EvalSymlinks(dir) // script reports a directory that is not there
 	script, err := c.script(targets, movedOptions(options, dir, cmp.Or(resolved, dir)))
-	if err != nil {
+	if err = cmp.Or(err, checkPaths(options, dir)); err != nil {
 		return nil, err
 	}
 	type fields = map[string]any

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/kballard/go-shellquote"
@@ -109,25 +108,12 @@ func (r *runCommand) run(command *cobra.Command, args []string) error {
 	if !here.IsProgram() {
 		return usageErrorf("%s is built, but it is no program", *source.Output)
 	}
-	const variable = "LD_LIBRARY_PATH"
-	dirs, err := here.LibraryPath()
-	if err != nil {
-		return usageErrorf("%w", err)
-	}
-	libraries := strings.Join(append(dirs, filepath.SplitList(os.Getenv(variable))...), ":")
 	if r.gdb {
 		words = []string{"gdb", "-q"}
 		for _, line := range r.project.DebuggerCommands(here) {
 			words = append(words, "-iex", line)
 		}
-		if libraries != "" { // which gdb itself must not load
-			words = append(words, "-iex", "set environment "+variable+"="+libraries)
-		}
 		words = append(words, "--args")
-	} else if libraries != "" {
-		if err := os.Setenv(variable, libraries); err != nil {
-			return err
-		}
 	}
 	words = slices.Concat(words, []string{program}, args[1:])
 	file, err := exec.LookPath(words[0])

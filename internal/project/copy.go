@@ -133,10 +133,8 @@ func (c *Copy) update(ctx context.Context, store content.Store) error {
 	if err = errors.Join(err, note.Truncate(0)); err != nil {
 		return err
 	}
-	for name := range before {
-		if _, stays := c.files[name]; !stays {
-			_ = os.Remove(c.inRoot(name)) // a directory may hold a program's own files
-		}
+	if err := c.removeOld(before); err != nil {
+		return err
 	}
 	if err := c.writeChanged(ctx, store, before); err != nil {
 		return err
@@ -152,6 +150,38 @@ func (c *Copy) update(ctx context.Context, store content.Store) error {
 	return err
 }
 
+// removeOld removes the files and the directories that only the earlier copy had. Those that stay keep what a program
+// has written in them.
+func (c *Copy) removeOld(before map[string]string) error {
+	stays := map[string]bool{step.DefaultDir: true, "/": true}
+	for name := range c.files {
+		for ; !stays[name]; name = path.Dir(name) {
+			stays[name] = true
+		}
+	}
+	if len(before) == 0 {
+		return nil
+	}
+	root, err := os.OpenRoot(c.root) // the copy has links to the user's sources
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer root.Close()
+	for name := range before {
+		for step.Within(name, step.DefaultDir) && !stays[path.Dir(name)] {
+			name = path.Dir(name)
+		}
+		info, absent := os.Lstat(c.inRoot(name))
+		_, isMember := c.files[name] // or else, if it stays, it is now a directory
+		if absent == nil && (!stays[name] || !isMember && !info.IsDir()) {
+			err = errors.Join(err, root.RemoveAll(strings.TrimPrefix(name, step.DefaultDir+"/")))
+		}
+	}
+	return err
+}
+
 // stamp stands for what a path should hold, and for what the disk says of it.
 func (c *Copy) stamp(name string) string {
 	info, err := os.Lstat(c.inRoot(name))
@@ -160,13 +190,15 @@ func (c *Copy) stamp(name string) string {
 	} else if info.Mode().Type() == fs.ModeDir {
 		return fmt.Sprint(c.files[name].Kind, " in a directory")
 	}
-	return fmt.Sprint(c.files[name].Digest, c.files[name].Executable, info.Mode(), info.Size(), info.ModTime().UnixNano())
+	const version = "2 " // files of the first kept their run paths
+	node := c.files[name]
+	return fmt.Sprint(version, node.Digest, node.Executable, info.Mode(), info.Size(), info.ModTime().UnixNano())
 }
 
 func (c *Copy) writeChanged(ctx context.Context, store content.Store, before map[string]string) error {
 	byDir := map[string][]content.Entry{}
 	for name, node := range c.files {
-		if dir := c.inRoot(path.Dir(name)); before[name] != c.stamp(name) {
+		if dir := path.Dir(name); before[name] != c.stamp(name) {
 			byDir[dir] = append(byDir[dir], content.Entry{Name: path.Base(name), Node: node})
 		}
 	}
@@ -174,7 +206,15 @@ func (c *Copy) writeChanged(ctx context.Context, store content.Store, before map
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(atOnce)
 	for dir, entries := range byDir {
-		writers.Go(func() error { return filetree.WriteAll(ctx, store, entries, dir) })
+		writers.Go(func() error {
+			err := filetree.WriteAll(ctx, store, entries, c.inRoot(dir))
+			for _, entry := range entries {
+				if err == nil && entry.Kind == content.KindFile && c.File != "" && c.sources != "" {
+					err = c.relocate(path.Join(dir, entry.Name))
+				}
+			}
+			return err
+		})
 	}
 	return writers.Wait()
 }

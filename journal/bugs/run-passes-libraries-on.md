@@ -6,10 +6,18 @@
 
 **Cause.** CMake writes absolute run paths, which begin with `/build`. `LD_LIBRARY_PATH` stood in for those of the first program alone. That variable is one list for a whole tree of processes, where run paths are one list for each file.
 
-**Fix.** The list covers every binary of the copy, and leaves out what `$ORIGIN` finds by itself, so Meson's programs get no variable. If the one list would give any of those binaries another library than its run path does, the command refuses, and names the option that makes CMake use `$ORIGIN`.
+**The first fix** made the list cover every binary of the copy, and refused if one list could not serve them all. A program from outside the project still inherited it. An audit of the known bugs pointed out that no cure for that had been built.
 
-**What is left, and why.** A program from outside the project still inherits the variable. `TestRunLeavesOtherProgramsTheirLibraries` is marked for that. Three cures were weighed, and none was built:
+**Fix.** No variable is set. Each copied binary whose run path leads below `/build` gets one that starts at `$ORIGIN`, and one among the sources also gets the user's directory. The refusal is gone too.
 
-- Rewriting the run paths of the copies changes the bytes that were tested. A relative path is often longer than the absolute one, and a linker may share the end of that string with a symbol's name.
-- Mounting the copy at `/build` needs a user namespace, which hides the user's groups and `sudo` from the program.
-- Having `init` always pass that option gives other bytes than the project's own build.
+| option | why not |
+| --- | --- |
+| Overwrite the text in place. | A relative path is often longer, and a linker may share the end of that string with a symbol's name. |
+| Mount the copy at `/build`. | A user namespace hides the user's groups and `sudo` from the program. |
+| Build with `$ORIGIN` if the system has a library of that name. | That guesses which libraries other programs load, and misses nested builds. |
+| `LD_AUDIT` | It needs a shared library of ours, and is inherited too. |
+| **Add a segment with a longer table of strings.** | Chosen. It was tried with the linkers of GNU, gold and LLVM, with 32 bits, at a fixed address, stripped, and under AddressSanitizer, Valgrind and gdb. |
+
+**Tests.** `TestRunLeavesOtherProgramsTheirLibraries` has lost its mark, and `TestRunSetsNoVariableForItsLibraries` is new. Two cases of `TestRunGivesAHelperProgramItsOwnLibraries` wanted the refusal, and now want the right library.
+
+**Cost.** Such a file differs from the one that was built, as one does after CMake has installed it. Its code and data are the same, but what a build has appended to it is no longer at its end. A copy of 0.10 is written once more.

@@ -23,7 +23,9 @@ func TestAllBuildsOfQuarryTestHaveTheSourcesOfTheFirst(t *testing.T) {
 	}{
 		"a file that mends the test": {"grep good ../project/data", "echo good >data", 1},
 		"a new edge":                 {"app", "echo 'add_executable(more a.c)' >>CMakeLists.txt", 0},
-		"git's answers":              {`sh -c "git -C ../project describe --tags | grep v1"`, git + "commit --allow-empty -qm 2; git tag v2", 0},
+		"git's answers": {
+			`sh -c "git -C ../project describe --tags | grep v1"`, git + "commit --allow-empty -qm 2; git tag v2", 0,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := suiteCase{

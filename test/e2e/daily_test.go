@@ -358,12 +358,12 @@ func TestRunGivesAHelperProgramItsOwnLibraries(t *testing.T) {
 	args := []string{"run", "p/build.json^main", "--", "./helper"}
 	t.Run("alone", func(t *testing.T) { withOwnLibm(t, "").Quarry(args...).Expect(t, 9) })
 	t.Run("beside the system's", func(t *testing.T) {
-		contains(t, "error", withOwnLibm(t, linksSystemsLibm).Quarry(args...).Expect(t, 2).Stderr, "RPATH_USE_ORIGIN")
+		withOwnLibm(t, linksSystemsLibm).Quarry(args...).Expect(t, 9)
 	})
-	t.Run("with a run path that goes before the variable", func(t *testing.T) {
+	t.Run("with a run path of the old kind", func(t *testing.T) {
 		w := withOwnLibm(t, `target_link_options(helper PRIVATE -Wl,--disable-new-dtags)
 			set_target_properties(helper PROPERTIES BUILD_RPATH "/build/build/lib;/usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}")`)
-		contains(t, "error", w.Quarry(args...).Expect(t, 2).Stderr, "RPATH_USE_ORIGIN")
+		w.Quarry(args...).Expect(t, 9)
 	})
 	t.Run("with relative run paths", func(t *testing.T) {
 		withOwnLibm(t, linksSystemsLibm, "-DCMAKE_BUILD_RPATH_USE_ORIGIN=ON").Quarry(args...).Expect(t, 9)
@@ -380,8 +380,5 @@ func TestRunLeavesOtherProgramsTheirLibraries(t *testing.T) {
 		}
 	}
 	t.Run("relative run paths", func(t *testing.T) { check(t, "-DCMAKE_BUILD_RPATH_USE_ORIGIN=ON") })
-	t.Run("absolute run paths", func(t *testing.T) {
-		testkit.KnownBug(t, "run-passes-libraries-on", "did not get the system's library")
-		check(t)
-	})
+	t.Run("absolute run paths", func(t *testing.T) { check(t) })
 }

@@ -191,7 +191,6 @@ func TestRunsAndAttemptsReachEachTest(t *testing.T) {
 	w.Quarry("test", "p/build.json", "--attempts", "11").Expect(t, 2)
 }
 
-// fakeGoogleTest has three tests, of which the last fails, and shards as GoogleTest does.
 func TestATestThatFailsSomeOfItsRunsIsFlaky(t *testing.T) {
 	testkit.KnownBug(t, "runs-are-not-flaky", "is not listed as flaky")
 	name := rand.Text()
@@ -204,14 +203,27 @@ func TestATestThatFailsSomeOfItsRunsIsFlaky(t *testing.T) {
 	}
 }
 
+// fakeGoogleTest has three cases, and lists, filters and shards them as GoogleTest does. Unless CASE says what they do,
+// the last fails.
 const fakeGoogleTest = `#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#ifndef CASE
+#define CASE(name) (name[2] == 'c')
+#endif
 int main(int c, char **v) {
-	if (c > 1 && !strcmp(v[1], "--gtest_list_tests")) return !printf("S.\n  a\n  b\n  c\n");
-	if (c > 1) return v[1][strlen(v[1]) - 1] == 'c';
-	char *all = getenv("GTEST_TOTAL_SHARDS");
-	return !all || 2 % atoi(all) == atoi(getenv("GTEST_SHARD_INDEX"));
+	char *filter = 0, *all = getenv("GTEST_TOTAL_SHARDS"), *names[] = {"S.a", "S.b", "S.c"};
+	int lists = 0, failed = 0;
+	for (int i = 1; i < c; i++) {
+		if (!strcmp(v[i], "--gtest_list_tests")) lists = puts("S.");
+		if (!strncmp(v[i], "--gtest_filter=", 15)) filter = v[i];
+	}
+	for (int i = 0; i < 3; i++) {
+		if (filter && !strstr(filter, names[i])) continue;
+		if (lists) printf("  %s\n", names[i] + 2);
+		else if (!all || i % atoi(all) == atoi(getenv("GTEST_SHARD_INDEX"))) failed |= !!(CASE(names[i]));
+	}
+	return failed;
 }`
 
 func TestAGoogleTestProgramIsSplitIntoShards(t *testing.T) {

@@ -54,7 +54,7 @@ func TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources(t *testing.T) {
 		"not newer":   {prepare: "echo '! [ x -nt y ]' >check", failure: refusal},
 		"updated":     {prepare: "echo 'cp -u x y' >check", failure: refusal},
 		"touched": {
-			prepare: "echo '[ x -nt y ]' >check; sed -i 's,cmake -G,touch project/x; &,' build.json", tests: "a",
+			prepare: "echo '[ x -nt y ]' >check; sed -i 's,(cd proj,touch project/x; &,' build.json", tests: "a",
 		},
 	} {
 		c.cmake = "add_test(NAME a COMMAND sh check WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})"
@@ -95,13 +95,13 @@ func TestTranslatedEdgeThatVariesHasAComparisonThatNeverRuns(t *testing.T) {
 }
 
 func TestOwnGeneratorWalksPastALinkOutOfTheProject(t *testing.T) {
-	suiteCase{prepare: "ln -s ../b/result; sed -i 's,cmake -G,:; &,' build.json", cmake: walksSources, tests: "a"}.check(t)
+	suiteCase{prepare: "ln -s ../b/result; sed -i 's,(cd proj,:; &,' build.json", cmake: walksSources, tests: "a"}.check(t)
 }
 
 func TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject(t *testing.T) {
 	testkit.KnownBug(t, "translation-needless-refusals", "leads out of the project")
 	suiteCase{
-		prepare: "ln -s ../b/result; sed -i 's,cmake -G,echo >>project/a.c; &,' build.json", cmake: walksSources, tests: "a",
+		prepare: "ln -s ../b/result; sed -i 's,(cd proj,echo >>project/a.c; &,' build.json", cmake: walksSources, tests: "a",
 	}.check(t)
 }
 

@@ -16,7 +16,7 @@ func TestTranslationTellsAWalkPastALinkFromItsUse(t *testing.T) {
 		"header among the sources": {
 			cmake: walks + "configure_file(a.c ${CMAKE_SOURCE_DIR}/config.h COPYONLY)", tests: "a",
 		},
-		"unknown generator": {prepare: unwatched + "; sed -i 's,cmake -G,:; &,' build.json", failure: "--watch-links"},
+		"unknown generator": {prepare: unwatched + "; sed -i 's,(cd proj,:; &,' build.json", failure: "--watch-links"},
 		"start of the walk": {cmake: "file(GLOB_RECURSE all sdk/*.c)", failure: refusal},
 		"on its way":        {cmake: "file(GLOB_RECURSE all */*.c)", failure: refusal},
 		"followed":          {cmake: "file(GLOB_RECURSE all FOLLOW_SYMLINKS *.c)", failure: refusal},
@@ -26,11 +26,11 @@ func TestTranslationTellsAWalkPastALinkFromItsUse(t *testing.T) {
 			cmake: walks + "include(CheckIncludeFile)\ncheck_include_file(${CMAKE_SOURCE_DIR}/sdk/a.h HAS)", failure: refusal,
 		},
 		"only in the first run": {
-			cmake:   walks + `execute_process(COMMAND sh -c "test -e project/list || ls project/sdk/ >project/list")`,
+			cmake:   walks + `execute_process(COMMAND sh -c "test -e list || ls sdk/ >list")`,
 			failure: refusal,
 		},
 		"after an edit by the generator": {
-			prepare: "; sed -i 's,cmake -G,echo >>project/on; &,' build.json", files: names{"on": "set(on 1)"},
+			prepare: "; sed -i 's,(cd proj,echo >>project/on; &,' build.json", files: names{"on": "set(on 1)"},
 			cmake: "include(on)\nif(on)\nfile(GLOB all sdk/*)\nendif()", failure: refusal,
 		},
 		"probe of a compile": {

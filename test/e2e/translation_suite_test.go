@@ -126,7 +126,7 @@ func TestTranslatedTestsOfMesonRunUnderTheEmulator(t *testing.T) {
 		"[properties]\nneeds_exe_wrapper = true\n")
 	w.Write("p/meson.build", "project('p', 'c')\ntest('a', executable('a', 'a.c')) # "+w.Salt+"\n")
 	w.Write("p/a.c", "#include <stdlib.h>\nint main(void) { return !getenv(\"EMULATED\"); }\n")
-	w.Quarry("init", "-C", "p", "--", "--cross-file", "project/cross").Expect(t, 0)
+	w.Quarry("init", "-C", "p", "--", "--cross-file", "cross").Expect(t, 0)
 	w.Build("p/build.json^tests", "-o", "result")
 	equal(t, "tests", w.Shell("ls result/tests"), "a\n")
 }

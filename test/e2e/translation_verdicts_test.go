@@ -120,7 +120,7 @@ func TestTranslatedSuitesGiveMesonsVerdict(t *testing.T) {
 			prepare: "echo >a.jar; chmod +x a.jar", tests: "a",
 		},
 		"cross build with no emulator": {
-			meson: "test('a', app, args: '1')", options: []string{"--cross-file", "project/cross"}, tests: "a",
+			meson: "test('a', app, args: '1')", options: []string{"--cross-file", "cross"}, tests: "a",
 			files: names{"cross": "[binaries]\nc = 'cc'\n[properties]\nneeds_exe_wrapper = true\n"},
 		},
 	} {

@@ -66,23 +66,23 @@ func (x *Translation) isExtra(u *unit) bool {
 	return x.inAll != nil && !slices.ContainsFunc(u.edges, func(edge *manifest.Edge) bool { return x.inAll[edge.ID] })
 }
 
-// targetsByName returns what each name may mean. A path in the manifest goes before an OutputName, and that before
-// Meson's name for a target.
+// targetsByName returns what each name may mean: a path in the manifest, or else all that have it as their OutputName
+// or as Meson's name.
 func (x *Translation) targetsByName() map[string][]*manifest.Node {
-	meanings, flattened := map[string][]*manifest.Node{}, map[string][]*manifest.Node{}
+	meanings := map[string][]*manifest.Node{}
+	add := func(name string, node *manifest.Node) {
+		if node != nil && node.Producer != nil && !slices.Contains(meanings[name], node) {
+			meanings[name] = append(meanings[name], node)
+		}
+	}
 	for name, files := range suite.MesonTargetFiles(x.Dir) {
 		for _, file := range files {
-			if node := x.nodeAt(file); node != nil && !slices.Contains(meanings[name], node) {
-				meanings[name] = append(meanings[name], node)
-			}
+			add(name, x.nodeAt(file))
 		}
 	}
 	for _, node := range x.Graph.Nodes {
-		if name := translate.OutputName(node.Path); node.Producer != nil {
-			flattened[name] = append(flattened[name], node)
-		}
+		add(translate.OutputName(node.Path), node)
 	}
-	maps.Copy(meanings, flattened)
 	for _, node := range x.Graph.Nodes {
 		if node.Producer != nil {
 			meanings[node.Path] = []*manifest.Node{node}

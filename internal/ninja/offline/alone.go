@@ -5,7 +5,6 @@ package offline
 // missed the file of another edge.
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"math/big"
@@ -69,10 +68,15 @@ type Looks struct {
 // CheckArgumentsFor is CheckArguments for some edges.
 func CheckArgumentsFor(given *big.Int) []string { return append(CheckArguments(), given.String()) }
 
-// AloneArguments returns the command of a test. A salt makes it another step.
-func AloneArguments(test, salt string) []string {
-	return []string{PartsDir + "/" + ProgramFile, aloneVerb, Key(test), salt}
+// A Part is what the step of a test is told.
+type Part struct {
+	Test  string      // its Key
+	Salt  string      `json:",omitempty"` // which makes it another step
+	Shard suite.Shard `json:",omitzero"`
 }
+
+// Arguments returns its command.
+func (p Part) Arguments() []string { return callWith(aloneVerb, p) }
 
 // narrow makes all other edges phony. With nil it keeps all.
 func (p *Plan) narrow(given *big.Int) {
@@ -129,31 +133,23 @@ func (a *Alone) write(tests []suite.Test, surroundings testRun) (err error) {
 	return errors.Join(err, writeJSON(part(ListPath), list))
 }
 
-// The variables by which GoogleTest runs a part of a program's tests.
-const (
-	ShardsVariable = "GTEST_TOTAL_SHARDS"
-	ShardVariable  = "GTEST_SHARD_INDEX"
-	// ShardedVariable has the test's program. If that is not GoogleTest's, the first shard does all.
-	ShardedVariable = "QUARRY_SHARDED_PROGRAM"
-)
-
-func runAlone(key string) error {
+func (p Part) run() error {
 	var t testRun
-	if err := errors.Join(readJSON(filepath.Join(PartsDir, runsDir, key), &t), os.MkdirAll(part(PassedPath),
-		0o755)); err != nil {
+	err := errors.Join(readJSON(filepath.Join(PartsDir, runsDir, p.Test), &t), os.MkdirAll(part(PassedPath), 0o755))
+	if err != nil {
 		return err
 	}
-	if program := os.Getenv(ShardedVariable); program != "" {
-		if text, _ := os.ReadFile(program); !bytes.Contains(text, []byte(ShardsVariable)) { // the test reports any error
-			if os.Getenv(ShardVariable) != "0" {
-				return writeJSON(part(LooksPath), Looks{})
-			} else if err := errors.Join(os.Unsetenv(ShardsVariable), os.Unsetenv(ShardVariable)); err != nil {
-				return err
-			}
-		}
+	isSplit := p.Shard.Of > 1 && p.Shard.CanSplit()
+	if !isSplit && p.Shard.Index > 0 { // the first does all
+		return writeJSON(part(LooksPath), Looks{})
 	}
 	var own []tracer.Access
 	before, err := t.try(func(t testRun) error {
+		if isSplit {
+			if err := t.Test.Launch(callWith(shardVerb, p.Shard), p.Shard); err != nil {
+				return err
+			}
+		}
 		earlier, _ := tracer.Recall()
 		marks := t.Test.Meson == nil && tracer.Forget(costData) // CTest asks about other tests' programs too
 		err := t.runTest()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/git/standin"
+	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -28,6 +29,7 @@ const (
 	listVerb    = "--as-test-listing"
 	testVerb    = "--as-test"
 	aloneVerb   = "--as-test-alone"
+	shardVerb   = "--as-shard"
 	inOrderVerb = "--as-tests-in-order"
 	headersVerb = "--as-header-listing"
 )
@@ -44,8 +46,10 @@ func Main() {
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
 		err = runListed(args[1])
-	case len(args) == 3 && args[0] == aloneVerb:
-		err = runAlone(args[1])
+	case len(args) == 2 && args[0] == aloneVerb:
+		err = given(args[1], Part.run)
+	case len(args) > 2 && args[0] == shardVerb:
+		err = given(args[1], func(s suite.Shard) error { return s.Run(args[2:], filepath.Join(PartsDir, testDir)) })
 	case len(args) == 2 && args[0] == headersVerb:
 		err = listHeaders(args[1])
 	case len(args) == 1 && args[0] == inOrderVerb:

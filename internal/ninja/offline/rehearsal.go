@@ -34,7 +34,7 @@ const (
 // before that call, and then the rest.
 var callsCMake = lazy.Regexp("^(?:\\./quarry\x00" + answers.WrapVerb + "\x00)?sh\x00-e?c\x00" +
 	`(?:\./quarry ` + WatchVerb + `; )?` +
-	`((?s:.*?)(?:; | && |\n))??(cmake .*?)(?:; | && |\n)\./quarry ninja `)
+	`((?s:.*?)(?:; | && |\n))??((?:\(cd project && )?cmake .*?)(?:; | && |\n)\./quarry ninja `)
 
 // A LinkCheck is what that step is told.
 type LinkCheck struct {

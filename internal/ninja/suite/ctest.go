@@ -39,7 +39,7 @@ func OfCMake(calls [][]string) (tests []Test, _ error) {
 	}
 	ctest := string(found[1])
 	if len(calls) == 0 {
-		if _, err := os.Stat("CTestTestfile.cmake"); err == nil && multiConfig().Match(cache) {
+		if _, err := os.Stat(testsFile); err == nil && multiConfig().Match(cache) {
 			return nil, errors.New(`the manifest's target "test" does not say which of its configurations to test`)
 		}
 		return ofCTest([]string{ctest})
@@ -181,6 +181,7 @@ func ofCTest(whole []string) ([]Test, error) {
 	for place, listed := range listing.Tests {
 		test, own, disabled := Test{Name: listed.Name, Command: listed.Command, Tidies: hasHook}, needs[listed.Name], false
 		words := slices.Clone(listed.Command)
+		_, test.IsJudgedWhole = needs[listed.Name] // then several tests share its name
 		test.Declared = listed.Name
 		for _, property := range listed.Properties {
 			if strings.HasPrefix(property.Name, "ENVIRONMENT") && strings.Contains(fmt.Sprint(property.Value), "_SHARD") {

@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/kballard/go-shellquote"
 )
 
 //go:embed split_meson_tests.py
@@ -81,7 +83,7 @@ func wholeOfMeson(tests []Test) *MesonTest {
 	return &whole
 }
 
-func (t *MesonTest) run(dir string, execute func([]string) error) error {
+func (t *MesonTest) run(dir string, launcher []string, execute func([]string) error) error {
 	if err := os.WriteFile(dir+"/meson.build", []byte("project('tests')\n"), 0o644); err != nil {
 		return err
 	}
@@ -94,8 +96,12 @@ func (t *MesonTest) run(dir string, execute func([]string) error) error {
 		return err
 	}
 	options := []string{"test", "-C", build, "--no-rebuild", "--print-errorlogs", "--num-processes=1"}
+	log := "testlog"
+	if launcher != nil {
+		options, log = append(options, "--wrapper="+shellquote.Join(launcher...)), log+"-"+filepath.Base(launcher[0])
+	}
 	err := execute(slices.Concat(t.Program, options))
-	return cmp.Or(err, os.Rename(build+"/meson-logs/testlog.junit.xml", dir+"/"+ReportFile))
+	return cmp.Or(err, os.Rename(build+"/meson-logs/"+log+".junit.xml", dir+"/"+ReportFile))
 }
 
 func (t *MesonTest) writeRecords(private string) error {

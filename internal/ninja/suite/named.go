@@ -13,6 +13,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
+const testsFile = "CTestTestfile.cmake"
+
 var (
 	subdirectory = lazy.Regexp(`(?m)^subdirs\("(.*)"\)$`)
 	inclusion    = lazy.Regexp(`(?m)^\s*include\(`)
@@ -23,7 +25,7 @@ var (
 // SkimCTest returns the tests' programs in CTest's files, and the other paths that those spell in full. It reports
 // whether they include scripts, by which projects ask their programs for tests.
 func SkimCTest(dir string) (paths []string, includes bool) {
-	text, _ := os.ReadFile(filepath.Join(dir, "CTestTestfile.cmake")) // without it there are no tests
+	text, _ := os.ReadFile(filepath.Join(dir, testsFile)) // without it there are no tests
 	for _, word := range addedTest().FindAllSubmatch(text, -1) {
 		paths = append(paths, pathsIn(dir, string(word[1]))[0])
 	}

@@ -91,7 +91,7 @@ def describe(test):
     depends, fields['depends'] = sorted(fields['depends']), []  # they are built, and come in any order
     fields['workdir'] = fields['workdir'] or directory
     record = dumps([test])
-    is_whole = fields.get('should_fail') or fields.get('expected_fail') or b'_SHARD' in record
+    is_whole = fields.get('should_fail') or fields.get('expected_fail') or b'_SHARD' in record or is_wrapped
     return dict(Name=fields['name'], Command=fields['fname'] + fields['cmd_args'], Dir=fields['workdir'],
                 Depends=depends, IsJudgedWhole=bool(is_whole), Record=base64.b64encode(record).decode())
 
@@ -109,6 +109,7 @@ for declared, test in zip(sorted(build['tests'], key=lambda test: -test.state['p
 
 default = build['test_setup_default_name']
 setups = {name: setup for name, setup in build['test_setups'].items() if name == default}
+is_wrapped = any(setup.state['exe_wrapper'] or setup.state['gdb'] for setup in setups.values())
 if any(setup.state['exclude_suites'] for setup in setups.values()):
     tests = not_excluded(tests)
 ending = spell({'test_setups': setups, 'test_setup_default_name': default}) + pickle.BUILD + pickle.STOP

@@ -32,8 +32,9 @@ type Test struct {
 	// Needs has those that they spell in full, as CTest does a test's program and the file of a target.
 	Names, Needs []string `json:",omitempty"`
 
-	place int      // in CTest's order
-	whole []string // the call of ctest for all tests of its configuration
+	launcher []string // see Launch
+	place    int      // in CTest's order
+	whole    []string // the call of ctest for all tests of its configuration
 
 	// Command is what the tool runs, in Dir. Run needs neither, unless it IsOwnTarget.
 	Command []string `json:",omitempty"`
@@ -43,7 +44,7 @@ type Test struct {
 // Run runs the test from the build directory. execute runs a command, and dir is new and empty.
 func (t Test) Run(dir string, execute func(command []string) error) error {
 	if t.Meson != nil {
-		return t.Meson.run(dir, execute)
+		return t.Meson.run(dir, t.launcher, execute)
 	} else if t.IsOwnTarget {
 		return t.runOwnTarget(dir, execute)
 	}

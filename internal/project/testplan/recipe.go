@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"strconv"
 
 	"github.com/quarrylabs/quarry/internal/goal"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -146,21 +145,15 @@ func (p *Plan) runsOf(t *test) (runs []run) {
 }
 
 func (w *writer) testStep(t *test, r run, tree string) fields {
-	s, salt := w.newStep(), ""
+	s, part := w.newStep(), offline.Part{Test: offline.Key(t.Name)}
 	if w.choice.Runs > 0 {
-		salt = fmt.Sprint(w.choice.Nonce, " ", r.number)
+		part.Salt = fmt.Sprint(w.choice.Nonce, " ", r.number)
 	}
-	s["layers"], s["run"] = []string{tree}, offline.AloneArguments(t.Name, salt)
+	if shards := w.shardsOf(t); shards > 1 {
+		part.Shard = suite.Shard{Index: r.shard, Of: shards, Program: t.Program}
+	}
+	s["layers"], s["run"] = []string{tree}, part.Arguments()
 	s["reports"] = fields{JUnitReport: offline.JUnitPath, LooksReport: offline.LooksPath}
 	s["reproducible"], s["attempts"] = false, max(w.choice.Attempts, 1) // all that it writes is its output
-	if shards := w.shardsOf(t); shards > 1 {
-		env := fields{
-			offline.ShardsVariable: strconv.Itoa(shards), offline.ShardVariable: strconv.Itoa(r.shard),
-			offline.ShardedVariable: t.Program,
-		}
-		own, _ := s["env"].(fields)
-		maps.Copy(env, own)
-		s["env"] = env
-	}
 	return s
 }

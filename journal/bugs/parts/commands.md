@@ -67,7 +67,7 @@
 | [`steps` listed an incomplete directory with no warning](../unproved-listing.md) | The leader says when it has presumed. |
 | [A stalled reader of a job's log defeated `--cancel-on-exit`](../stalled-log-reader.md) | only the events' writes were bounded |
 | [A stalled reader of events defeated `--cancel-on-exit`](../stalled-events-reader.md) | writes ignored the interrupt |
-| [`quarry run` gave programs each other's libraries](../run-passes-libraries-on.md) | open for programs from outside the project |
+| [`quarry run` gave programs each other's libraries](../run-passes-libraries-on.md) | each copy gets its own run path |
 | [`quarry flaky` does not see the runs of `--runs`](../runs-are-not-flaky.md) | open |
 | [A sparse checkout uploaded an ignored file](../sparse-checkout-leaks.md) | Git gets the rules that only its index has. |
 | [A worktree below `.git` uploaded an ignored file](../worktree-below-git-leaks.md) | The innermost checkout is found first. |
@@ -77,3 +77,7 @@
 | [A question that waited its turn for a minute failed](../questions-give-up-in-line.md) | The leader says that the call is in line. |
 | [Git was asked otherwise than in the user's shell](../git-in-the-users-shell.md) | It gets the user's name for the checkout, and the variables that name one. |
 | [An edit that was undone during a scan got a clean version](../stash-during-a-scan.md) | The files are looked at again after git has answered. |
+| [A relative path in an option of `init` led nowhere](../init-relative-path.md) | the tools started above the project |
+| [`quarry run` started another program than the one named](../meson-name-taken-for-a-path.md) | one meaning of a name overwrote the other |
+| [A shard reached a test's fixtures and children](../shards-reached-children.md) | the cases are named on the command line |
+| [The copy of `quarry run` kept a deleted directory](../run-kept-a-directory.md) | only files were removed |

@@ -1,0 +1,97 @@
+package suite
+
+// This file runs a part of a GoogleTest program's cases. That library's variables for shards would also reach the
+// test's fixtures and children, so the test's tool starts a launcher, which names the cases on the command line.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// A Shard is one of several steps of a test.
+type Shard struct {
+	Index, Of int
+	Program   string // the first word of the test's command
+}
+
+const shardsVariable = "GTEST_TOTAL_SHARDS"
+
+// CanSplit reports whether the program is GoogleTest's.
+func (s Shard) CanSplit() bool {
+	text, _ := os.ReadFile(s.Program) // the test reports any error
+	return bytes.Contains(text, []byte(shardsVariable))
+}
+
+// launching has CTest start one test by other words. It passes each argument on as it is.
+const launching = `function(add_test name program)
+  set(words [["${ARGV1}"]])
+  if(name STREQUAL [====[%s]====])
+    set(words [=====[ [====[%s]====] ]=====])
+  endif()
+  set(i 2)
+  while(i LESS ARGC)
+    string(APPEND words " \"\${ARGV${i}}\"")
+    math(EXPR i "${i} + 1")
+  endwhile()
+  cmake_language(EVAL CODE "_add_test(\"\${name}\" ${words})")
+endfunction()
+`
+
+// Launch has the test's tool put some words before its command. Where it cannot, the test runs whole.
+func (t *Test) Launch(launcher []string, s Shard) error {
+	if t.Meson != nil {
+		t.launcher = launcher
+		return nil
+	}
+	head := fmt.Appendf(nil, launching, t.Declared, strings.Join(append(launcher, s.Program), "]====] [====["))
+	text, err := os.ReadFile(testsFile)
+	if errors.Is(err, fs.ErrNotExist) || bytes.HasPrefix(text, head) {
+		return nil
+	}
+	return errors.Join(err, os.WriteFile(testsFile, append(head, text...), 0o644))
+}
+
+// Run is that launcher's work. Unless the program lists just the shard's cases when it is given those, it runs whole.
+// dir is for a long list.
+func (s Shard) Run(command []string, dir string) error {
+	const longestArgument = 100_000
+	var own []string
+	all := casesOf(command)
+	for i := s.Index; i < len(all); i += s.Of {
+		own = append(own, all[i])
+	}
+	flag := "--gtest_filter=" + strings.Join(append(own, "."), ":") // no case has that last name
+	if len(flag) > longestArgument {
+		if err := os.WriteFile(dir+"/cases", []byte(flag+"\n"), 0o644); err != nil {
+			return err
+		}
+		flag = "--gtest_flagfile=" + dir + "/cases"
+	}
+	part := append(slices.Clip(command), flag)
+	if len(all) > 0 && os.Getenv(shardsVariable) == "" && slices.Equal(casesOf(part), own) {
+		command = part
+	}
+	return syscall.Exec(command[0], command, os.Environ())
+}
+
+// casesOf returns none if the program fails.
+func casesOf(command []string) (cases []string) {
+	text, err := exec.Command(command[0], slices.Concat(command[1:], []string{"--gtest_list_tests"})...).Output()
+	var group string
+	for line := range strings.Lines(string(text)) {
+		name, _, _ := strings.Cut(strings.TrimSpace(line), "  #")
+		if !strings.HasPrefix(line, "  ") {
+			group = name
+		} else if err == nil {
+			cases = append(cases, group+name)
+		}
+	}
+	return cases
+}
