@@ -273,3 +273,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Making the simulator's rules strict again](stricter-simulation.md) | What the stricter rules found. |
 | [An hour's soak](soak.md) | Every node levels off. |
 | [What the fixes since 0.8 cost](cost-of-the-fixes.md) | On the small Day, a fifth more of the builders' CPU, perhaps a little more wait, and no void runs. |
+| [Scripts as the tests of open bugs](marked-scripts.md) | A tester's script is the marked test until the fix. |

@@ -36,7 +36,7 @@ func buildAt(root, commit string) (string, error) {
 	for _, argv := range [][]string{
 		{"git", "-C", root, "archive", "--prefix", commit + "/", "-o", dir + ".tar", commit},
 		{"tar", "-C", scratch, "-xf", dir + ".tar"},
-		{"go", "build", "-C", dir, "-buildvcs=false", "-o", "quarry", "./cmd/quarry"},
+		{"go", "build", "-C", dir, "-buildvcs=false", "-trimpath", "-o", "quarry", "./cmd/quarry"},
 	} {
 		if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%q: %w\n%s", argv, err, output)

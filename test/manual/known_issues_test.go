@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	knownBugMark = regexp.MustCompile(`(?m)testkit\.Known(?:Bug|Limit)\(\w+, "([^"]+)"|^known-bug (\S+)`)
+	knownBugMark = regexp.MustCompile(`(?m)testkit\.Known(?:Bug|Limit)\(\w+, "([^"]+)"|^(?:# )?known-bug (\S+)`)
 	journalLink  = regexp.MustCompile(`\(\.\./journal/bugs/([^)]+)\.md\)`)
 )
 
@@ -16,7 +16,11 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	tree := sourceTree(t)
 	marked, listed := map[string]bool{}, map[string]bool{}
 	for _, dir := range []string{"internal", "test", "tools"} {
-		for _, file := range append(filesUnder(t, tree, dir, ".go"), filesUnder(t, tree, dir, ".txtar")...) {
+		var files []string
+		for _, extension := range []string{".go", ".txtar", ".py", ".sh"} {
+			files = append(files, filesUnder(t, tree, dir, extension)...)
+		}
+		for _, file := range files {
 			for _, mark := range knownBugMark.FindAllStringSubmatch(read(t, tree, file), -1) {
 				marked[mark[1]+mark[2]] = true
 			}

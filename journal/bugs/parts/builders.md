@@ -105,3 +105,4 @@
 | [A fetch recorded other bytes than it verified](../fetch-records-rot.md) | The output is made of the digests from the verified stream. |
 | [Two clocks were compared in a time namespace](../two-clocks.md) | A builder's instants are the machine's. |
 | [An endless URL failed fetches that had a sound one](../endless-url-fills-the-disk.md) | A download stops before the disk is full. |
+| [A builder's pause counts towards a fetch's timeout](../pause-times-a-fetch-out.md) | open |

@@ -76,3 +76,13 @@
 | [A longer retention time forgot a brief build early](../new-retention-recorded-late.md) | A leader records a new setting at once. |
 | [A pin, a failover or a division lost the logs of attempts and of stopped steps](../logs-named-only-in-timings.md) | The ledger names them. |
 | [With `--retain`, a slow upload gave up early](../backdated-upload-gave-up.md) | A backdated upload proves nothing about the retention time. |
+| [Forty uploads behind one slow link hold up every large output](../slow-uploads-hold-the-slots.md) | open |
+| [Slow readers take a cache node's whole budget](../slow-readers-hold-the-budget.md) | open |
+| [Merged directories count to nobody](../merges-have-no-payer.md) | open |
+| [The outputs of speculated steps count to nobody, and ignore `--retain`](../guesses-have-no-terms.md) | open |
+| [What a brief build makes again stays for the whole retention time](../reruns-ignore-retain.md) | open |
+| [Refused uploads fill the cache if one node has a larger disk](../repair-spreads-refused-uploads.md) | open |
+| [A dead builder's half upload fails the repeat of its step](../half-upload-takes-the-share.md) | open |
+| [One user's tiny files take another's share](../tiny-files-count-too-little.md) | open |
+| [Cache nodes that get new disks forget who filled them](../new-disks-forget-the-payer.md) | open |
+| [Copies that a node has shed still count to their user](../shed-copies-still-count.md) | open |

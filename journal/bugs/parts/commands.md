@@ -81,3 +81,9 @@
 | [`quarry run` started another program than the one named](../meson-name-taken-for-a-path.md) | one meaning of a name overwrote the other |
 | [A shard reached a test's fixtures and children](../shards-reached-children.md) | the cases are named on the command line |
 | [The copy of `quarry run` kept a deleted directory](../run-kept-a-directory.md) | only files were removed |
+| [`quarry flaky` counts one shared run for each build](../flaky-counts-a-run-many-times.md) | open |
+| [A failover hides a flaky test](../failover-hides-a-flaky-test.md) | open |
+| [`quarry compare` calls an edge that was up to date removed](../compare-and-fresh-edges.md) | open |
+| [`quarry compare` with a build that 0.9 pinned lists every inner step](../compare-with-an-old-pin.md) | open |
+| [The alert for added waits fires on an idle farm](../second-runs-count-as-waits.md) | open |
+| [`quarry replay` calls another failure the same as the cluster's](../replay-compares-only-names.md) | open |

@@ -45,3 +45,7 @@
 | [`bazelrc` passed over an office's gateway](../bazelrc-passes-over-the-offices-gateway.md) | it goes by `site_cache` |
 | [Go failed under `gocacheprog` without `HOME`](../go-without-a-home.md) | it needed the user's cache directory |
 | [Behind a load balancer, one reset ended a Bazel build](../resumed-at-another-gateway.md) | An offset that a gateway lacks gets a code after which Bazel tries again, and then starts anew. |
+| [One Bazel's small uploads make a gateway grow by gigabytes](../small-uploads-are-uncounted.md) | open |
+| [An upload that breaks while the gateway stores it starts again](../upload-breaks-at-its-end.md) | open |
+| [Actions that were called off just before a failover run on](../called-off-actions-run-on.md) | open |
+| [`quarry gocacheprog` fails Go if the home directory cannot be written](../gocacheprog-needs-a-home.md) | open |

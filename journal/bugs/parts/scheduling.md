@@ -94,3 +94,21 @@
 | [`logs -f` glued two attempts' logs together](../followed-log-spliced.md) | A reader goes on in a stored log only if it has seen its start. |
 | [An excused failure failed its build after a failover](../excused-failure-returned.md) | It is no event, so the ledger is not told of it. |
 | [A cell that was cut off asked a forbidden mirror](../cut-cell-asks-a-forbidden-mirror.md) | `fetch-from` waits for every cell, and for builders that may be with a replaced one. |
+| [A new epoch sends a next attempt to the builder on which the step failed](../epoch-forgets-where-it-failed.md) | open |
+| [One builder's death sends a last attempt back to where the step failed](../dead-builder-hides-a-sound-one.md) | open |
+| [One crashing builder fails a build while a sound one is busy in another cell](../one-crashing-builder-in-a-cell.md) | open |
+| [One frozen builder hides its whole cell from another](../frozen-builder-hides-its-cell.md) | open |
+| [A step that has a builder kept for it stops nothing in another cell](../reserved-step-stops-nothing-elsewhere.md) | open |
+| [A step waits beside an idle builder of another cell](../offer-names-one-builder.md) | open |
+| [What a command used before does not lead its step to another cell](../learnt-memory-stays-at-home.md) | open |
+| [A scheduler that is added applies its own `no_builder_after`](../hosts-own-wait-for-builders.md) | open |
+| [Each new epoch starts the wait for a builder again](../epochs-put-off-no-builder.md) | open |
+| [A division runs checked steps once more](../division-repeats-checks.md) | open |
+| [A failover runs checked steps once more](../failover-repeats-checks.md) | open |
+| [A reset during an election runs steps again](../builder-needs-a-leader-to-return.md) | open |
+| [Each failover lets more fetches at one server](../failover-forgets-a-servers-places.md) | open |
+| [One user's fetches hold up everybody's at that server](../fetches-are-first-come.md) | open |
+| [A backlog of `batch` steps gets `normal` builds refused](../batch-backlog-refuses-others.md) | open |
+| [Large builds that are all hits are refused for lack of slots](../large-hits-are-refused.md) | open |
+| [Twice their capacity slows the schedulers down](../overload-collapses.md) | open |
+| [Thousands of builds that waited for one step crawl behind it](../builds-behind-one-step-crawl.md) | open |

@@ -64,3 +64,24 @@
 | [A Go workspace behind a link was passed over](../go-workspace-behind-a-link.md) | `init` asks go in both directories, and refuses if they differ. |
 | [A Go file whose name is not UTF-8 was dropped](../go-drops-odd-names.md) | go sees the name, and the package is refused if it needs the file. |
 | [A Go test that left a process passed](../go-test-leaves-a-process.md) | Its output is read to the end, for as long as go waits. |
+| [A chosen test waits for every custom command](../chosen-test-waits.md) | open |
+| [A target that `init` was given fails for another target's command](../named-target-runs-others.md) | open |
+| [`quarry init app` spoils a Meson project whose `app` lies in a subdirectory](../init-with-a-meson-name.md) | open |
+| [A fixture that copies a directory and starts a server fails](../fixture-leaves-a-server.md) | open |
+| [A skipped test is called failed if one in its `DEPENDS` fails](../skipped-test-is-called-failed.md) | open |
+| [A disabled test that another depends on counts as passed](../disabled-test-counts-as-passed.md) | open |
+| [The commands of `compdb` fail with a precompiled header](../compdb-and-precompiled-headers.md) | open |
+| [The commands of `compdb` lack a header that is generated among the sources](../compdb-lacks-a-header.md) | open |
+| [A Go workspace of two tidy modules does not build](../go-workspace-lacks-a-version.md) | open |
+| [An old line of `go.work.sum` fails every output](../go-stale-sum-fails-all.md) | open |
+| [A mistyped import is blamed on `GOPROXY=off`](../go-typo-blames-the-proxy.md) | open |
+| [A module whose archive has entries for directories is called a checksum mismatch](../go-archive-with-directories.md) | open |
+| [A folder `util copy` breaks the Go package `util`](../go-folder-with-a-space.md) | open |
+| [A linked file in a package with cgo fails the tests](../go-link-beside-cgo.md) | open |
+| [`CGO_CFLAGS_ALLOW` is dropped](../go-drops-allowed-flags.md) | open |
+| [A Go that lies in a git checkout is stored without its programs](../go-in-a-checkout.md) | open |
+| [A Go suite that `TestMain` runs is called no test](../go-testmain-is-no-test.md) | open |
+| [The JUnit file leaves out Go tests that could not be built](../go-junit-omits-unbuilt-tests.md) | open |
+| [An error in `//go:embed` names the wrong line](../go-embed-wrong-line.md) | open |
+| [For Go, `init --no-git` still sends the commit's hash](../go-no-git-sends-the-commit.md) | open |
+| [`vendor --mirror` does not help a crate whose index is not on HTTP](../cargo-mirror-and-git-index.md) | open |
