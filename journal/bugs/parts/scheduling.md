@@ -112,3 +112,6 @@
 | [Large builds that are all hits are refused for lack of slots](../large-hits-are-refused.md) | open |
 | [Twice their capacity slows the schedulers down](../overload-collapses.md) | open |
 | [Thousands of builds that waited for one step crawl behind it](../builds-behind-one-step-crawl.md) | open |
+| [A failed test ran again after two new epochs](../second-epoch-forgets-a-failure.md) | The builder keeps the report until the ledger has the failure for every build. |
+| [A workspace step with one attempt ran twice after a failover](../large-failure-is-overtaken.md) | The cell waits for the failure's own fact. |
+| [After a failover, a user failed for another's flood](../failover-shares-a-lack-of-room.md) | A lack of room is kept for nobody. |
