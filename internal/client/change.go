@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
+	"github.com/quarrylabs/quarry/internal/rpc/order"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -22,6 +23,7 @@ func (c *Client) Change(ctx context.Context, request *wire.ChangeRequest, waitin
 	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 		return "", err
 	}
+	ctx = order.WithCommand(ctx) // asking again how it stands begins no new one
 	for request := proto.CloneOf(request); ; {
 		var response *wire.ChangeResponse
 		err := c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) (err error) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/order"
 )
 
 // MaxMessageSize is the largest message that a node or client accepts.
@@ -71,6 +72,9 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 	}
 	demandVersionCheck(config, peer)
 	options := vetting(credential)
+	if peer.Role == trust.RoleScheduler {
+		options = append(options, order.Describe())
+	}
 	if peer.Role == trust.RoleScheduler && credential.Identity().Role.IsUser() { // only users ask questions
 		options = append(options, HeedLines())
 	}

@@ -97,8 +97,8 @@ type scheduler struct {
 }
 
 // newServer has open make a server with a scheduler's options and policies.
-func newServer(open func([]grpc.ServerOption, ...rpc.Policy) (*grpc.Server, error)) (*grpc.Server, error) {
-	return open([]grpc.ServerOption{shareResults()},
+func (s *scheduler) newServer(open func([]grpc.ServerOption, ...rpc.Policy) (*grpc.Server, error)) (*grpc.Server, error) {
+	return open([]grpc.ServerOption{shareResults(), grpc.ChainUnaryInterceptor(s.takeOrder)},
 		policy, credentialsPolicy, gatewaysPolicy, ledger.Policy, rpc.RelayPolicy)
 }
 
@@ -110,14 +110,14 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	defer watched.Close()
 	roster := cluster.OpenRoster(config)
-	var s *scheduler
+	s := new(scheduler)
 	store, err := cache.Follow(config.Credential, roster, func(ctx context.Context) error { _, err := s.decidedMembers(ctx); return err }, cachePatience)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	gate := rpc.OpenGate(config, roster)
-	server, err := newServer(gate.NewServer)
+	server, err := s.newServer(gate.NewServer)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	heap, processors := limitHeap(config.MemoryBytes, config.TraceCacheBytes), max(runtime.GOMAXPROCS(0)*3/4, 1)
-	s = &scheduler{
+	*s = scheduler{
 		colleagues: colleagues{credential: config.Credential, roster: roster, conns: map[[2]string]*grpc.ClientConn{}},
 		config:     config, roster: roster, store: store, applied: newSignal(), heap: heap,
 		cachePaths: map[string]*rpc.Path{},
@@ -240,7 +240,7 @@ func (s *scheduler) standing() (*term, <-chan struct{}) {
 // the caller is then told to look for the new leader.
 func (s *scheduler) lead(ctx context.Context, call func(context.Context, *term) error) error {
 	t, _ := s.standing()
-	if t == nil {
+	if t == nil || !mayActIn(ctx, t) {
 		return errNotLeading
 	}
 	ctx, cancel := context.WithCancel(ctx)

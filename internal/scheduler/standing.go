@@ -48,6 +48,9 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 		var repeat <-chan time.Time
 		if t != nil {
 			standing.Term, standing.Leading, repeat = t.number, true, time.After(nextStanding(number, interval))
+			if rpc.Caller(stream.Context()).Role.IsUser() { // a node passes over a standing that has not changed
+				standing.Orders = t.orders.Orders()
+			}
 		} else if leader != s.config.Name {
 			standing.Leader = leader
 		}

@@ -40,6 +40,7 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 			submitted, err = await(ctx, t, submit)
 		}
 		if err == nil {
+			endTurn(ctx)
 			response, err = t.respond(submitted)
 		}
 		// A client that hears of lost blobs may have them, and the build waits for that.

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/insight/usage"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/message"
+	"github.com/quarrylabs/quarry/internal/rpc/order"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -24,6 +25,7 @@ type term struct {
 	answers   answerRoom
 	applied   broadcast
 	proposals proposals
+	orders    *order.Book
 	losses    losses
 	stuckPins stuckPins
 	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
@@ -42,7 +44,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t := &term{
 		scheduler: s, number: number, catalog: catalog.New(s.ledger.State()), snapshots: newSnapshotCache(), events: newMailbox[func()](),
 		unstored: map[uint64]*leader.Build{}, answers: newAnswerRoom(s.heap),
-		epochs: map[message.Epoch]context.Context{}, winding: newWinder(),
+		epochs: map[message.Epoch]context.Context{}, orders: order.NewBook(number), winding: newWinder(),
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated

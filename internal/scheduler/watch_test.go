@@ -58,7 +58,7 @@ func TestWaitersForALargeResultTakeBoundedMemory(t *testing.T) {
 		}
 		return err
 	})
-	server, err := newServer(func(options []grpc.ServerOption, _ ...rpc.Policy) (*grpc.Server, error) {
+	server, err := new(scheduler).newServer(func(options []grpc.ServerOption, _ ...rpc.Policy) (*grpc.Server, error) {
 		return grpc.NewServer(append(options, count)...), nil
 	})
 	must(err)

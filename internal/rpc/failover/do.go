@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/rpc/order"
 )
 
 // Bounds of the pause before asking a leader that has just answered UNAVAILABLE.
@@ -48,7 +50,8 @@ func (l *Link) tellProblems() {
 
 // Do runs call against the leader, and cancels call's context the moment that
 // another leads. It repeats call after such a change and after UNAVAILABLE, so
-// call must be safe to repeat.
+// call must be safe to repeat. If it gives an order, no earlier copy of that takes effect after the one that is
+// answered: see package order.
 //
 // It returns ErrNoLeader after patience without a leader that serves, and
 // ErrRefused for a wrong credential. With a patience of 0 it never gives up.
@@ -58,6 +61,7 @@ func (l *Link) tellProblems() {
 func (l *Link) Do(ctx context.Context, patience time.Duration, call func(context.Context, *grpc.ClientConn) error) error {
 	start := time.Now()
 	l.asked.Store(&start)
+	ctx = order.WithCommand(ctx)
 	for mayLeave := true; ; {
 		reign, err := l.awaitReign(ctx, start, patience)
 		if err != nil {
@@ -73,6 +77,9 @@ func (l *Link) Do(ctx context.Context, patience time.Duration, call func(context
 func (l *Link) try(
 	ctx context.Context, r *reign, patience time.Duration, mayLeave bool, call func(context.Context, *grpc.ClientConn) error,
 ) (repeat bool, err error) {
+	l.mu.Lock()
+	order.Hear(ctx, r.way.standing)
+	l.mu.Unlock()
 	if patience > 0 {
 		var done func()
 		ctx, done = l.await(ctx, r.way)

@@ -58,3 +58,5 @@
 | [A leader that could commit nothing kept the lead](../leader-that-commits-nothing.md) | It resigns after 3 s of stuck entries, however the others are placed. |
 | [A key went back to the build that `--again` had replaced](../key-goes-back.md) | Its row outlasts the first build. |
 | [One of several orders at once waited a minute](../two-orders-hang-one.md) | It waits for its own fact, and not for the state to show it. |
+| [A late copy of `unpin` removed a later pin](../late-copy-undoes-a-later-command.md) | The leader turns away a copy that has been overtaken. |
+| [A refused build was accepted afterwards](../refused-build-accepted-later.md) | A refusal also ends the earlier copies. |
