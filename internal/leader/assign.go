@@ -66,6 +66,8 @@ func (e *Evaluator) strain() int {
 	return max(e.busy()/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
 }
 
+func (e *Evaluator) isFull() bool { return e.load.Memory >= 1 }
+
 func (e *Evaluator) isWell() bool { return e.trouble == 0 && e.probation == 0 }
 
 func (e *Evaluator) hasTime() bool { return e.isWell() && e.strain() == 0 }
@@ -149,51 +151,20 @@ func (l *Leader) assignWaiting() {
 		if !l.needsEvaluator(b) {
 			continue
 		}
-		anyFit := !b.homeOnly && slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool {
-			return e.serves() && e.trouble == 0 && !l.isSpared(e)
-		})
+		// One whose memory is full has soon started a build, which then only waits there. So it would take most of them.
+		anyFit, anyRoom := false, false
+		for _, e := range l.evaluators {
+			if !b.homeOnly && e.serves() && e.trouble == 0 && !l.isSpared(e) {
+				anyFit, anyRoom = true, anyRoom || !e.isFull()
+			}
+		}
 		e := l.choose(b, func(e *Evaluator) bool {
-			return (e.trouble == 0 || !anyFit) && e.starting < min(startsPerProcessor*e.load.Processors, firstStarts+e.started)
+			return (e.trouble == 0 || !anyFit) && (!e.isFull() || !anyRoom) &&
+				e.starting < min(startsPerProcessor*e.load.Processors, firstStarts+e.started)
 		})
 		if e == nil {
 			return
 		}
-		l.assign(b, e)
-	}
-}
-
-// relieve moves a stalled build to an evaluator that has time for it. It does so only once, since the cause
-// may be the build's own, and never in the midst of a check, whose reruns would be repeated.
-func (l *Leader) relieve(b *Build) {
-	if b.Status.Activity != shard.AwaitingLedger && (b.moved || b.Record.GetRequest().GetCheck()) {
-		return
-	}
-	if e := l.choose(b, func(e *Evaluator) bool {
-		return e != b.evaluator && e.hasTime() && b.gaveUp.by[e] == 0
-	}); e != nil {
-		b.release()
-		b.moved = true
-		l.assign(b, e)
-	}
-}
-
-// shed passes on what the leader took in a rush, or had as a follower. The youngest go first: they have longest to run.
-func (l *Leader) shed(own *Evaluator) {
-	if len(own.builds) <= ownBuilds || len(l.unassigned) > 0 {
-		return
-	}
-	for _, b := range slices.Backward(own.sorted()) {
-		if !b.Status.Rested || b.Status.Activity != shard.Resting || b.homeOnly || b.finishing || b.Record.GetRequest().GetCheck() {
-			continue
-		}
-		// Half of the processors stay free for new builds.
-		e := l.choose(b, func(e *Evaluator) bool {
-			return !e.own && e.hasTime() && b.gaveUp.by[e] == 0 && 2*e.starting < e.load.Processors
-		})
-		if e == nil || len(own.builds) <= ownBuilds {
-			return
-		}
-		b.release()
 		l.assign(b, e)
 	}
 }

@@ -23,7 +23,7 @@ type Build struct {
 	evaluator *Evaluator                    // nil while it has none
 	starting  bool                          // it counts among its evaluator's
 	owners    []*connection                 // the streams on which it has been assigned, the latest last
-	moved     bool                          // away from an evaluator that had stalled
+	moved     bool                          // away from a follower that was slow
 	homeOnly  bool                          // another scheduler could not evaluate it
 	gaveUp    gaveUp                        // the evaluators that could not use the cache for it
 	finishing bool                          // its result is on the way into the ledger

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Any scheduler's evaluation of a build is right, so all in this file and in assign.go only saves time.
+// Any scheduler's evaluation of a build is right, so all in this file, assign.go and moves.go only saves time.
 const (
 	// troubleAfter is the silence, or the lag of its ledger or its orders, from which an evaluator is in trouble. It
 	// reports in each tick, so that is three reports in a row.
@@ -53,6 +53,7 @@ type Evaluator struct {
 	own  bool // it is the leader's scheduler
 	// trouble rises while it is silent, lags or is cut off, up to its patience, and falls slowly otherwise.
 	trouble     time.Duration
+	silentFor   time.Duration  // its whole process, by the ledger's pulses
 	probation   time.Duration  // that is left
 	relapses    int            // how often it has lost builds in this probation, up to maxRelapses
 	lost        []shard.Handle // the builds that were taken from it on its last stream
@@ -231,6 +232,9 @@ func (l *Leader) checkEvaluators() {
 		if e.probation = max(e.probation-TickInterval, 0); e.probation == 0 {
 			e.relapses = 0
 		}
+		if e.silentFor += TickInterval; e.own || !l.isSilent(e.name) {
+			e.silentFor = 0
+		}
 		if !e.serves() {
 			continue
 		}
@@ -246,13 +250,7 @@ func (l *Leader) checkEvaluators() {
 		}
 		if !behind && e.reached == l.now {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
-		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() &&
-			len(e.builds) > 0 && !l.isOnlyLate(e) {
-			if e.probation > 0 {
-				e.relapses = min(e.relapses+1, maxRelapses)
-			}
-			e.trouble, e.probation = maxTrouble, probation
-			l.dismiss(e)
+		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() && l.rescue(e) {
 			continue
 		}
 		if len(e.builds) > 0 && e.applied != l.applied { // its owner may hold answers until it hears of that
@@ -274,7 +272,12 @@ func (l *Leader) isOnlyLate(e *Evaluator) bool {
 	if l.config.IsSilent != nil && !l.config.IsSilent(e.name) {
 		limit = maxOverload
 	}
-	return l.IsBusy() && l.now-min(e.gainedFacts, e.gainedOrders, e.reached) < limit
+	return l.IsBusy() && l.standstill(e) < limit
+}
+
+// standstill returns for how long an evaluator has not got on with the facts or its orders, or has been cut off.
+func (l *Leader) standstill(e *Evaluator) time.Duration {
+	return l.now - min(e.gainedFacts, e.gainedOrders, e.reached)
 }
 
 func (e *Evaluator) patience() time.Duration {

@@ -114,8 +114,15 @@ func (l *Leader) chooseHost(number int) string {
 	if len(l.cells.all) == 1 || l.now < l.cells.all[number].homeUntil {
 		return l.config.Name
 	}
-	hosts := l.hostsAmong(slices.DeleteFunc(l.hosts(), l.isSilent)) // such as the last leader, which has no cell yet
+	hosts := l.hostsAmong(slices.DeleteFunc(l.hosts(), l.takesNoCell))
 	return slices.MinFunc(hosts, func(a, b string) int { return l.hostedBeside(number, a) - l.hostedBeside(number, b) })
+}
+
+// takesNoCell reports whether a scheduler is silent, as the last leader may be, or is full of builds. A cell would be
+// as slow there as those are, and soon be replaced again.
+func (l *Leader) takesNoCell(name string) bool {
+	e := l.evaluator(name)
+	return l.isSilent(name) || e != nil && e.serves() && e.isFull()
 }
 
 // hostedBeside returns how many cells a scheduler has, but for one.
@@ -133,16 +140,6 @@ func (l *Leader) hostedBeside(number int, host string) (cells int) {
 func (l *Leader) Replace(epoch message.Epoch) {
 	if number := l.cells.numberOf(epoch); number >= 0 {
 		l.blameHost(number, "its stream has ended")
-	}
-}
-
-// Recall brings a cell to the leader's scheduler for some time, since an owner or a builder cannot use its host.
-func (l *Leader) Recall(epoch message.Epoch, stay time.Duration) {
-	if number := l.cells.numberOf(epoch); number >= 0 {
-		c := l.cells.all[number]
-		if c.homeUntil = max(c.homeUntil, l.now+stay); c.Host != l.config.Name {
-			l.blameHost(number, "not all can reach it")
-		}
 	}
 }
 
@@ -181,7 +178,8 @@ func (l *Leader) checkHosts() {
 		case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c):
 			l.blameHost(number, "its copy of the ledger lags")
 		case c.cutFor > cutPatience:
-			l.Recall(c.Epoch, shortestBar)
+			c.homeUntil = l.now + shortestBar
+			l.blameHost(number, "not all can reach it")
 			whole = false // the other end may stay
 		}
 	}
@@ -190,16 +188,19 @@ func (l *Leader) checkHosts() {
 	}
 }
 
-// lagsLikeAll reports whether a cell does get on under a busy leader, and would lag on any other follower too.
+// lagsLikeAll reports whether a cell does get on under a loaded leader, and would lag on any other follower too.
+// An overloaded farm may record too little to count as busy, but then has many builds.
 func (l *Leader) lagsLikeAll(c *cell) bool {
 	keepsUp := func(e *Evaluator) bool { return !e.own && e.serves() && e.lag < hostPatience/2 }
-	return l.IsBusy() && l.now-c.gained <= hostPatience && !slices.ContainsFunc(l.evaluators, keepsUp)
+	loaded := l.IsBusy() || len(l.builds) > ownBuilds
+	return loaded && l.now-c.gained <= hostPatience && !slices.ContainsFunc(l.evaluators, keepsUp)
 }
 
-// isHeard reports whether a scheduler speaks to the leader, and so may have the owner of some builds.
+// isHeard reports whether a scheduler speaks to the leader, and so may have the owner of some builds. It goes by
+// pulses, as a host does. A slow scheduler can stop those and still report, and all hosts would then seem cut from it.
 func (l *Leader) isHeard(name string) bool {
 	e := l.evaluator(name)
-	return e != nil && e.serves() && l.now-e.heard < hostPatience
+	return e != nil && e.serves() && l.now-e.heard < hostPatience && e.silentFor == 0
 }
 
 // rehost moves one cell whose host should have none, or else one whose host has two more than another. On an idle

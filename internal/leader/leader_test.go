@@ -181,8 +181,9 @@ type peer struct {
 	lag       uint64 // of its ledger, in facts
 	deaf      bool
 	hungUp    bool
-	memory    int64 // for waiting steps
-	dead      int   // cache nodes that it does not reach
+	fullness  float64 // its Load.Memory
+	memory    int64   // for waiting steps
+	dead      int     // cache nodes that it does not reach
 }
 
 func (h *term) connect(name string, holding ...shard.Handle) *peer {
@@ -225,7 +226,7 @@ func (p *peer) Send(orders *shard.Orders) {
 func (p *peer) report(report shard.Report) {
 	report.Load = shard.Load{
 		Applied: p.term.ledger.Position().Facts - p.lag, Orders: uint64(len(p.orders)),
-		Processors: processors, DeadCaches: p.dead, StepsBytes: p.memory,
+		Processors: processors, DeadCaches: p.dead, StepsBytes: p.memory, Memory: p.fullness,
 	}
 	p.owner.HearShard(&report)
 }

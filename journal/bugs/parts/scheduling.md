@@ -115,3 +115,4 @@
 | [A failed test ran again after two new epochs](../second-epoch-forgets-a-failure.md) | The builder keeps the report until the ledger has the failure for every build. |
 | [A workspace step with one attempt ran twice after a failover](../large-failure-is-overtaken.md) | The cell waits for the failure's own fact. |
 | [After a failover, a user failed for another's flood](../failover-shares-a-lack-of-room.md) | A lack of room is kept for nobody. |
+| [Slowness was answered by moves that fed an overload](../moves-feed-the-collapse.md) | Only death takes many builds at once. |

@@ -450,7 +450,7 @@ var bugs = []bug{
 	},
 	{
 		"owners: a deaf one that keeps its builds while the leader is busy", "internal/leader/evaluators.go",
-		" && l.now-min(e.gainedFacts, e.gainedOrders, e.reached) < limit", " && limit > 0",
+		" && l.standstill(e) < limit", " && limit > 0",
 		"TestBuildsLeaveADeadFollowerOfABusyLeader",
 	},
 	{

@@ -1,0 +1,29 @@
+# When builds leave an evaluator
+
+**The problem.** The leader took all builds from an evaluator that had lagged for about a second. That suits a slow link. Under overload it [fed a collapse](bugs/moves-feed-the-collapse.md), since a build that moves is evaluated again and states all its wants again.
+
+| option | outcome |
+| --- | --- |
+| Only death moves a build | Rejected. A faulty link must add at most 5 s, and a scheduler that is cut from a cell still sends pulses. |
+| Dismiss it as before, and hand its builds out only where there is room | Rejected. The end of its stream ends its owner, so even the builds that come back state their wants again. |
+| **Death takes all. One that lives keeps its stream, and passes builds on while another has time** | Chosen. It is the way in which a leader already shed its own. Up to 16 builds go at once as before, and so do all after 20 s without any progress. |
+| Also leave a build that waits for memory or a processor where it is | Tried, and taken out. In the last part of an overload the idle schedulers are what finishes those builds. One run finished 35 in 43 s, where one without that rule finished 58 in 21 s. |
+
+**Method.** `load stand-in-overload` with 40,000 steps, at 3 and then at 6 builds a second for 60 s. Five schedulers of 1 GiB shared three cores, and the caches and the driver a fourth. The machine was busy, so only counts are given.
+In the first two pairs the three voters shared one core. In the others the two hosts shared one, and the two evaluators another. The first three runs after the change had the rule that was taken out.
+
+| pair | moves of over 16 builds at once | repeated evaluations | cells replaced | builds unfinished after 90 s, of those accepted |
+| --- | --- | --- | --- | --- |
+| 1 | 9, then 0 | 465, then 65 | 19, then 6 | 140 of 217, then 0 of 216 |
+| 2 | 2, then 0 | 120, then 48 | 5, then 8 | 8 of 193, then 99 of 221 |
+| 3 | 0, then 0 | 62, then 104 | 4, then 4 | 16 of 190, then 46 of 213 |
+| 4 | 0, then 0 | 59, then 99 | 0, then 0 | 68 of 224, then 49 of 245 |
+
+**What that shows.** The large moves are gone. It shows no gain in what is carried. At this size an evaluator holds under 100 builds, and a run's outcome depends most on how many were admitted. The large farm was not run again.
+
+**What is left.**
+
+- A host that is itself short of processors still loses its cells, as silent or lagging. Those were all the replacements above. The kernel's round trip could tell that from a slow link.
+- Once slow evaluators bring the facts under 2,000 a second, the leader no longer counts as busy. It and the hosts then take builds, and admission counts their room. In pair 3, cells were replaced soon after. Sparing them for longer would also take away their help at the end.
+- While a host is barred, an evaluator gets its cells and stops taking builds, which loads the remaining one.
+- The builds of a dead evaluator still go to full ones if all are full.
