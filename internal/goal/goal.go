@@ -100,6 +100,8 @@ type Edge struct {
 	Custom bool `json:",omitempty"`
 	// Lists says that it is a link, after which the program only writes down its tests.
 	Lists bool `json:",omitempty"`
+	// Asks says that it is custom, and links or follows a program, which it may ask for tests to add to CTest's list.
+	Asks bool `json:",omitempty"`
 	// Extra says that "all" does not need it, but only a program that some test names.
 	Extra bool `json:",omitempty"`
 	// Layer and Companion are outputs of the recipe.

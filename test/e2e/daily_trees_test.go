@@ -104,3 +104,29 @@ func TestAChosenTestOfMesonBuildsNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd(t *testing.T) {
+	const list = " COMMAND sh ${CMAKE_SOURCE_DIR}/list $<TARGET_FILE:unit>)"
+	for name, command := range map[string]string{
+		"after its link": "add_custom_command(TARGET unit POST_BUILD" + list,
+		"by a target":    "add_custom_target(listing ALL" + list,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := suiteCase{
+				cmake: "add_test(good app)\nadd_executable(unit unit.c)\n" + command,
+				files: names{"unit.c": "#error", "list": `echo "add_test(unit $1)" >>CTestTestfile.cmake`},
+			}.write(t)
+			expectTests(t, w, 1, "good step CMakeFiles/unit.dir/unit.c.o:error")
+			expectTests(t, w, 0, "good", "-R", "good")
+		})
+	}
+}
+
+// A trial leaves /dev/shm alone, so the test can count its runs there.
+func TestAFailureIsNotBlamedOnTimesAfterAFewRuns(t *testing.T) {
+	w := suiteCase{cmake: "add_test(NAME a COMMAND sh ../project/script)", files: names{"script": `
+		test -s ../project/a.c && test -s ../project/CMakeLists.txt
+		echo >>/dev/shm/runs
+		case $(wc -l </dev/shm/runs) in 1 | 3 | 5) false; esac`}}.write(t)
+	contains(t, "failure", expectTests(t, w, 1, "a:failure").Failure.Message, "passed by chance")
+}

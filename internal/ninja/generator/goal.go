@@ -228,8 +228,12 @@ func (x *Translation) graph() *goal.Graph {
 	for _, edge := range x.plan.Edges {
 		g.Edges = append(g.Edges, goal.Edge{Name: edge.Name, Needs: edge.Needs, Custom: !edge.Phony && !edge.Plain})
 	}
+	hasProgram := map[*unit]bool{}
 	for _, u := range x.units {
 		edge := &g.Edges[u.index]
+		hasProgram[u] = slices.ContainsFunc(u.edges, linksProgram) ||
+			slices.ContainsFunc(u.needs, func(need *unit) bool { return hasProgram[need] })
+		edge.Asks = edge.Custom && hasProgram[u]
 		edge.Files, edge.Waits = slices.Concat(x.unitFiles(u), x.plan.Edges[u.index].Others), min(len(u.waits), 1)
 		edge.Lists, edge.Extra = !u.together && listsTests(u.edges[0]) && onlyLists(u.edges[0]), x.isExtra(u)
 	}

@@ -184,6 +184,9 @@ func (x *Translation) makesHeaders(u *unit) bool {
 // those, a project's test programs would be built one after another.
 func listsTests(edge *manifest.Edge) bool {
 	outputs := edge.AllOutputs()
-	return strings.Contains(edge.Rule, "_EXECUTABLE_LINKER") && len(outputs) > 1 &&
+	return linksProgram(edge) && len(outputs) > 1 &&
 		!slices.ContainsFunc(outputs[1:], func(output *manifest.Node) bool { return path.Ext(output.Path) != ".cmake" })
 }
+
+// linksProgram knows only CMake's links.
+func linksProgram(edge *manifest.Edge) bool { return strings.Contains(edge.Rule, "_EXECUTABLE_LINKER") }

@@ -231,13 +231,19 @@ func (t *trial) followProducts(replaced []Path) error {
 	return err
 }
 
-// failsAgain returns a test's failure, unless the level sources were its cause.
+// failsAgain follows a test that has failed on level sources, and passed under an order. It returns a failure, unless
+// the test keeps doing both.
 func (t *trial) failsAgain(level *run) error {
-	again, err := t.runUnder(order{})
-	if err == nil && again.failure == nil {
-		return fmt.Errorf("the test failed (%s), and then passed by chance", level.failure.Error())
+	const runs = 15 // with the other three, the toss of a coin gets through once in 262,144 times
+	for i := range runs {
+		again, err := t.runUnder([]order{{}, forward}[i%2])
+		if err != nil {
+			return err
+		} else if (again.failure != nil) != again.isLevel {
+			return fmt.Errorf("the test failed (%s), and then passed by chance", level.failure.Error())
+		}
 	}
-	return err
+	return nil
 }
 
 // blameOrder takes the files in which two runs differ. It repeats each run with the same order at other times. A file

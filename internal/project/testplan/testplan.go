@@ -35,6 +35,8 @@ type Choice struct {
 	OneRound bool
 }
 
+func (c Choice) isAll() bool { return c.Pattern == nil && c.Target == "" }
+
 // A Round is one build, which must keep going.
 type Round struct {
 	Recipe    []byte
@@ -254,13 +256,12 @@ func (p *Plan) Take(o Outcome) (void []string, err error) {
 
 func (p *Plan) choose(list []offline.Listed) {
 	p.names = []string{}
-	isChosen := p.choice.Pattern != nil || p.choice.Target != ""
 	isTarget := func(file string) bool { return slices.Contains(p.targetFiles, file) }
 	for _, listed := range list {
 		p.names = append(p.names, listed.Declared)
 		if p.matches(listed) &&
 			(p.choice.Target == "" || slices.ContainsFunc(listed.Names, isTarget)) {
-			p.tests = append(p.tests, &test{Listed: listed, isWide: !isChosen || listed.Builds || p.choice.OneRound})
+			p.tests = append(p.tests, &test{Listed: listed, isWide: p.choice.isAll() || listed.Builds || p.choice.OneRound})
 		}
 	}
 }
@@ -335,7 +336,14 @@ func (p *Plan) MayLackTests() bool {
 	if p.graph == nil || p.names == nil {
 		return false
 	}
-	lacking := common(p.toList(), p.graph.blocked(p.broken, true))
+	blocked := p.graph.blocked(p.broken, true)
+	wouldPass := !slices.ContainsFunc(p.tests, func(t *test) bool { return !t.hasPassed() })
+	for i, edge := range p.graph.Edges {
+		if wouldPass && p.choice.isAll() && edge.Asks && blocked.Bit(i) == 1 {
+			return true
+		}
+	}
+	lacking := common(p.toList(), blocked)
 	if lacking.Sign() == 0 || p.choice.Pattern == nil {
 		return lacking.Sign() != 0
 	}
