@@ -41,7 +41,7 @@ The processor is no part of a step's identity, so objects for different processo
 | Put a fixed processor in its place | The user would get other code than they asked for, with no word. |
 | Put the processor into the identity | A link would still mix objects of several builders. |
 
-It is refused by name, in commands and response files. A flag that a script adds is not seen, since the compiler asks the processor by an instruction and opens no file.
+It is refused by name, in commands and response files. A flag that a script adds was [at first not seen](bugs/native-behind-a-script.md), since the compiler asks the processor by an instruction and opens no file.
 
 ## An image with no user `build`
 

@@ -107,7 +107,7 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	ctx := command.Context()
 	source, err := b.openSource(args[0])
 	if err == nil {
-		source.Text, err = b.forTarget()
+		source.Text, err = b.forTarget(source.Text)
 	}
 	if err != nil {
 		return err

@@ -27,6 +27,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/project"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
@@ -186,9 +187,9 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 var pathOutside = lazy.Regexp(`(?:^|[=;:,\s'"\[])(?:-\w+)?((?:[^=;:,\s'"\[]*/)?\.\.(?:/[^;:,\s'"\]]*)?)`)
 
 // checkPaths refuses a relative path that leads to something beside the project. A step would find nothing there.
-func checkPaths(options []string, project string) error {
+func checkPaths(options []string, dir string) error {
 	for _, match := range pathOutside().FindAllStringSubmatch(strings.Join(options, " "), -1) {
-		if _, err := os.Stat(project + "/" + match[1]); err == nil && !filepath.IsLocal(match[1]) {
+		if _, err := os.Stat(dir + "/" + match[1]); err == nil && !filepath.IsLocal(match[1]) {
 			return usageErrorf("%s lies outside the project, so no step would find it; move it into the project, "+
 				"or give an absolute path that the builders have", match[1])
 		}
@@ -252,7 +253,7 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 	if c.platform != "" {
 		configure["platform"] = c.platform
 	}
-	order, hasMakefile := offline.Record(resolved)
+	order, hasMakefile := offline.Record(resolved, false)
 	if hasMakefile {
 		inputs[offline.SpareInput] = "./"
 	}
@@ -267,6 +268,15 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 		whole["image"] = c.image
 	}
 	return whole, nil
+}
+
+// renewRecord returns the recipe with the present order of its files if a program among them has changed, or else nil.
+func renewRecord(p *project.Project) []byte {
+	if old := p.Variable(offline.RecordVariable); old == "" || !offline.HasChangedProgram(p.Dir, old) {
+		return nil
+	}
+	order, _ := offline.Record(p.Dir, true)
+	return p.SetVariable(offline.RecordVariable, order)
 }
 
 // sharesPreset reports whether the user's own file of presets does not define the chosen one. Other checkouts may

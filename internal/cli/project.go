@@ -27,6 +27,9 @@ func (b *buildCommand) openSource(text string) (client.Source, error) {
 		!strings.Contains(*source.Output, "^") {
 		b.target, source.Output, err = *source.Output, new(project.OutputName(*source.Output)), nil
 	}
+	if b.project != nil {
+		source.Text = renewRecord(b.project)
+	}
 	return source, err
 }
 
@@ -41,10 +44,10 @@ func (b *buildCommand) openProject(args []string) (client.Source, error) {
 	return source, err
 }
 
-// forTarget returns nil if the recipe serves as it is.
-func (b *buildCommand) forTarget() ([]byte, error) {
+// forTarget returns own, which is the source's text, if the recipe serves as it is.
+func (b *buildCommand) forTarget(own []byte) ([]byte, error) {
 	if b.target == "" || b.project.Has(b.target) {
-		return nil, nil
+		return own, nil
 	}
 	b.echoes = b.target != "install"
 	text, err := b.project.ForTarget(b.target)

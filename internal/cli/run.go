@@ -133,7 +133,7 @@ func (r *runCommand) bring(ctx context.Context, source client.Source) (here *pro
 			return err
 		})
 		return here, err
-	} else if source.Text, err = r.forTarget(); err != nil {
+	} else if source.Text, err = r.forTarget(source.Text); err != nil {
 		return nil, err
 	}
 	err = r.buildCopy(ctx, source, func(store content.Store, outputs []content.Entry) (err error) {

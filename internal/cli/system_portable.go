@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/project"
 )
 
 func needsLinux(what string) error {
@@ -25,6 +26,8 @@ func linuxCommands() (commands []*cobra.Command) {
 	}
 	return commands
 }
+
+func renewRecord(*project.Project) []byte { return nil }
 
 func isLinuxUsageError(error) bool { return false }
 

@@ -111,6 +111,25 @@ func (p *Project) Derive(g goal.Goal, steps Fields, outputs map[string]string) [
 	return text
 }
 
+// Variable returns the value that the recipe gives one of the generator's, or "".
+func (p *Project) Variable(name string) string {
+	value, _ := p.env()[name].(string)
+	return value
+}
+
+// SetVariable gives such a variable another value, also in all recipes that are derived later. It returns the new text.
+func (p *Project) SetVariable(name, value string) []byte {
+	p.env()[name] = value
+	p.Text, _ = json.Marshal(p.whole) // it came from JSON
+	return p.Text
+}
+
+func (p *Project) env() Fields {
+	generator, _ := p.steps[p.generator].(Fields)
+	env, _ := generator["env"].(Fields)
+	return env
+}
+
 // Image returns the generator's own, or nil. A derived step must name it, as a generated one need not.
 func (p *Project) Image() any { return p.steps[p.generator].(Fields)["image"] }
 

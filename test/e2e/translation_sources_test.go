@@ -166,7 +166,8 @@ func TestTranslatedMakeRemakesMoreKindsOfProduct(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			files["v/in"], files["v/d/out"] = "new", cmp.Or(files["v/d/out"], "\x7fELF")
-			const edits = "echo >>v/d/out; echo >>v/in; echo >>v/sdk.a" // so that make would replace it
+			// So that make would replace it, even if all edits fall in one tick of the clock:
+			const edits = "echo >>v/d/out; echo >>v/in; echo >>v/sdk.a; touch -d '+1 hour' v/in v/sdk.a"
 			suiteCase{cmake: remakes + findsNew, files: files, prepare: edits, tests: "a"}.check(t)
 		})
 	}
@@ -219,10 +220,15 @@ func TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother(t *testing.T) {
 // Real make is asked too, in a copy that keeps the times.
 func TestTranslatedMakeReplacesNoProgramThatAloneWasEdited(t *testing.T) {
 	const later = "touch -d '+1 hour' "
-	for name, c := range map[string]struct{ prepare, makeLeaves, failure string }{
-		"edited before init": {prepare: "printf mine >>v/d/out; " + later + "v/d/out", makeLeaves: "mine"},
-		"edited after init":  {prepare: later + "v/d/out", makeLeaves: "mine", failure: "the command would replace"},
-		"outdated":           {prepare: later + "v/in", makeLeaves: "new"},
+	const patch = "printf mine >>v/d/out; " + later + "v/d/out"
+	for name, c := range map[string]struct{ prepare, afterInit, makeLeaves string }{
+		"edited before init":      {prepare: "printf mine >>v/d/out; " + later + "v/d/out", makeLeaves: "mine"},
+		"edited after init":       {prepare: later + "v/d/out", afterInit: patch, makeLeaves: "mine"},
+		"edited after its source": {prepare: ":", afterInit: "echo >>v/in; " + patch, makeLeaves: "mine"},
+		"edited before its source": {
+			prepare: ":", afterInit: patch + "; echo >>v/in; touch -d '+2 hours' v/in", makeLeaves: "new",
+		},
+		"outdated": {prepare: later + "v/in", makeLeaves: "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
@@ -230,14 +236,9 @@ func TestTranslatedMakeReplacesNoProgramThatAloneWasEdited(t *testing.T) {
 				cmake: remakes, prepare: "rm build.json; " + c.prepare,
 				files: names{"v/Makefile": "d/out: in; cp in $@", "v/in": "new", "v/d/out": "\x7fELF"},
 			}.write(t)
-			if w.Quarry("init", "-C", "p").Expect(t, 0); c.failure != "" {
-				w.Shell("cd p; printf mine >>v/d/out; " + later + "v/d/out")
-			}
+			w.Quarry("init", "-C", "p").Expect(t, 0)
+			w.Shell("cd p; " + c.afterInit)
 			contains(t, "what make leaves", w.Shell("cp -a p/v v; make -sC v; cat v/d/out"), c.makeLeaves)
-			if c.failure != "" {
-				contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message, c.failure)
-				return
-			}
 			w.Build("p/build.json^build-directory", "-o", "out")
 			equal(t, "the program", w.Read("out/build-directory/res"), w.Read("v/d/out"))
 		})
@@ -245,7 +246,6 @@ func TestTranslatedMakeReplacesNoProgramThatAloneWasEdited(t *testing.T) {
 }
 
 func TestTranslatedMakeKeepsAProgramThatWasEditedAfterItsSource(t *testing.T) {
-	testkit.KnownLimit(t, "translation-edited-program", "the edit is lost")
 	testkit.Need(t, "/usr/bin/make")
 	w := suiteCase{
 		cmake: remakes, prepare: "echo >>v/in; printf mine >>v/d/out; touch -d '+1 hour' v/d/out",
@@ -255,4 +255,32 @@ func TestTranslatedMakeKeepsAProgramThatWasEditedAfterItsSource(t *testing.T) {
 		!strings.Contains(w.Read("out/build-directory/res"), "mine") {
 		t.Error("the edit is lost")
 	}
+}
+
+func TestTranslatedMakeKeepsAnObjectThatWasEdited(t *testing.T) {
+	testkit.KnownBug(t, "translation-edited-program", "the edit is lost")
+	testkit.Need(t, "/usr/bin/make")
+	w := suiteCase{
+		cmake:   "add_custom_target(v ALL make -C ../project/v COMMAND cp ../project/v/a.o res)",
+		prepare: "printf mine >>v/a.o; touch -d '+1 hour' v/a.o",
+		files:   names{"v/Makefile": "a.o: in; cp in $@", "v/in": "new", "v/a.o": "new"},
+	}.write(t)
+	if w.Quarry("build", "p/build.json^build-directory", "-o", "out").Code == 0 &&
+		!strings.Contains(w.Read("out/build-directory/res"), "mine") {
+		t.Error("the edit is lost")
+	}
+}
+
+func TestTranslatedMakeKeepsAPatchedProgramThatIsLinkedFromObjects(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make")
+	w := suiteCase{
+		cmake: remakes, files: names{
+			"v/Makefile": "d/out: a.o; cp a.o $@\na.o: in; cp in $@", "v/in": "new", "v/a.o": "new", "v/d/out": "\x7fELF",
+			"v/README": "",
+		},
+		prepare: "cd v; printf mine >>d/out; echo >README; for f in a.o d/out README; do touch -d +$((n += 1))hour $f; done",
+	}.write(t)
+	w.Build("p/build.json^build-directory", "-o", "out")
+	equal(t, "the program", w.Read("out/build-directory/res"), w.Shell("make -sC p/v; cat p/v/d/out"))
+	contains(t, "the program", w.Read("p/v/d/out"), "mine")
 }

@@ -323,10 +323,16 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 	} else if !x.hasWork(edge) {
 		return nil
 	}
-	if err := x.checkProcessor(edge); err != nil {
+	text, files := x.command(edge), x.filesOf(edge)
+	err := offline.CheckProcessor([]string{text, edge.RspfileContent()}, func(name string) string {
+		if name == edge.Rspfile() {
+			return ""
+		}
+		return x.locate(name)
+	})
+	if err != nil {
 		return err
 	}
-	text, files := x.command(edge), x.filesOf(edge)
 	for _, file := range files {
 		if !step.Within(file, step.DefaultDir) {
 			return fmt.Errorf("it writes %s, outside the project", file)

@@ -189,7 +189,7 @@ func (r Run) do(command []string) error {
 	if r.Plain {
 		err = r.executePlain(command)
 	} else {
-		err = r.executeAndNote(command)
+		err = withoutNative(func() error { return r.executeAndNote(command) })
 	}
 	depfile, _ := filepath.Abs(r.Depfile) // the builder has yet to discard that of a plain edge
 	for _, path := range gone {

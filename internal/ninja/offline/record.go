@@ -32,10 +32,12 @@ func pathKey(name, project string) string { return Key(strings.TrimPrefix(name, 
 func bytesKey(name string) string         { return markOf(name, []string{name})[:keyLength] }
 
 // Record returns the value of RecordVariable for a project in an absolute directory. Makefiles only choose the files.
-// One that is left out is tested under both orders, like any other source.
-func Record(project string) (_ string, hasMakefile bool) {
+// One that is left out is tested under both orders, like any other source. So are objects and libraries,
+// unless withProducts is set.
+func Record(project string, withProducts bool) (_ string, hasMakefile bool) {
 	times, chosen, dirs := map[string]int64{}, map[string]bool{}, map[string]bool{}
 	var files []string
+	isLeftOut := func(name string) bool { return !withProducts && isCompiled(name) }
 	_ = filepath.WalkDir(project, func(name string, entry fs.DirEntry, err error) error { // a build reports any error
 		if err != nil || entry.IsDir() && entry.Name() == ".git" {
 			return fs.SkipDir
@@ -44,7 +46,7 @@ func Record(project string) (_ string, hasMakefile bool) {
 		}
 		files, hasMakefile = append(files, name), hasMakefile || skim.IsMakefile(name)
 		for target, sources := range skim.Generated(name, project) {
-			if info := lookAt(target); info != nil && info.Mode().IsRegular() && len(sources) > 0 && !isCompiled(target) {
+			if info := lookAt(target); info != nil && info.Mode().IsRegular() && len(sources) > 0 && !isLeftOut(target) {
 				dirs[filepath.Dir(name)] = true
 				for _, file := range append(sources, target) {
 					chosen[file] = true
@@ -56,7 +58,7 @@ func Record(project string) (_ string, hasMakefile bool) {
 	isNear := func(name string) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Keys(dirs)), func(dir string) bool { return step.Within(name, dir) })
 	}
-	files = slices.DeleteFunc(files, func(name string) bool { return isCompiled(name) || !isNear(name) })
+	files = slices.DeleteFunc(files, func(name string) bool { return isLeftOut(name) || !isNear(name) })
 	slices.SortStableFunc(files, func(a, b string) int { return strings.Count(a, "/") - strings.Count(b, "/") })
 	for _, name := range slices.AppendSeq(files[:min(len(files), mostNeighbours)], maps.Keys(chosen)) {
 		if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
@@ -76,6 +78,21 @@ func Record(project string) (_ string, hasMakefile bool) {
 		text.WriteString(pathKey(name, project) + bytesKey(name))
 	}
 	return text.String(), hasMakefile
+}
+
+// HasChangedProgram reports whether a program in a record has other bytes by now. Only the disk can then tell whether
+// it was patched, or is outdated.
+func HasChangedProgram(project, text string) (found bool) {
+	entries := parseRecord(text).entries
+	_ = filepath.WalkDir(project, func(name string, entry fs.DirEntry, err error) error { // a build reports any error
+		if err != nil || entry.IsDir() && entry.Name() == ".git" {
+			return fs.SkipDir
+		}
+		e, isRecorded := entries[pathKey(name, project)]
+		found = found || isRecorded && entry.Type().IsRegular() && isProgram(name) && e.bytes != bytesKey(name)
+		return nil
+	})
+	return found
 }
 
 // writeRecord hands the generator's on.
@@ -105,8 +122,14 @@ type recorded struct {
 // readRecord does not make the step depend on it. The first use of an entry does.
 func readRecord(originals string) record {
 	text, _ := readUnseen(PartsDir + "/" + RecordFile) // without one nothing is known
-	r := record{map[string]recorded{}, map[string]int64{}, map[Path]int64{}, originals}
-	for i, tie := range strings.Fields(cmp.Or(string(text), os.Getenv(RecordVariable))) {
+	r := parseRecord(cmp.Or(string(text), os.Getenv(RecordVariable)))
+	r.originals = originals
+	return r
+}
+
+func parseRecord(text string) record {
+	r := record{entries: map[string]recorded{}, copies: map[string]int64{}, found: map[Path]int64{}}
+	for i, tie := range strings.Fields(text) {
 		for entry := range strings.SplitSeq(tie, ",") {
 			if len(entry) != 2*keyLength {
 				continue

@@ -13,7 +13,10 @@ import (
 // examine records what the held call is about to look at.
 func (t *trace) examine() {
 	c := t.heldCall()
-	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling {
+	if t.follow(c); c.kind == Execute && len(t.words) > 0 {
+		t.overhear(c)
+	}
+	if t.report.Unsure != "" && t.watcher == nil && c.form != handling {
 		return
 	}
 	t.use, t.glance, t.told = c.use, c.glance, false

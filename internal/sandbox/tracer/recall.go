@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,11 +20,16 @@ const answerHead = 8
 // Recall returns the calling step's accesses, without their Other paths. It reports false if they are not all known:
 // the step is not observed, its Report is Unsure, or its builder is too old to answer.
 func Recall() ([]Access, bool) {
+	text, known := ask(recalling)
+	return decodeAccesses(text), known
+}
+
+func ask(question uintptr) ([]byte, bool) {
 	root := [...]byte{'/', 0}
 	for size := 64 << 10; ; {
 		buffer := make([]byte, size)
 		_, _, errno := unix.Syscall6(unix.SYS_LISTXATTR, uintptr(unsafe.Pointer(&root[0])),
-			uintptr(unsafe.Pointer(&buffer[0])), uintptr(size), Pass, 0, 0)
+			uintptr(unsafe.Pointer(&buffer[0])), uintptr(size), Pass, question, 0)
 		switch length := int(binary.NativeEndian.Uint32(buffer[4:])); {
 		case errno == unix.EINTR:
 		case errno != 0 || binary.NativeEndian.Uint32(buffer) != Pass:
@@ -31,7 +37,7 @@ func Recall() ([]Access, bool) {
 		case length > size:
 			size = length
 		default:
-			return decodeAccesses(buffer[answerHead:length]), true
+			return buffer[answerHead:length], true
 		}
 	}
 }
@@ -40,6 +46,8 @@ func Recall() ([]Access, bool) {
 const (
 	recalling = iota
 	forgetting
+	overhearing
+	overheard
 )
 
 // Forget has Recall tell of each access again when it is repeated, from now on, and once more from the next look at a
@@ -77,6 +85,11 @@ func (t *trace) answerRecall() {
 	case forgetting:
 		t.forget(slices.Clone(t.readText(t.argument(1))))
 		t.answered = true
+	case overhearing:
+		t.words = strings.Fields(strings.TrimPrefix(string(t.readText(t.argument(1))), "/"))
+		t.heard, t.answered = map[string]bool{}, true
+	case overheard:
+		t.answer(t.heardText)
 	}
 }
 
@@ -88,10 +101,10 @@ func (t *trace) forget(mark []byte) {
 
 // tellAccesses answers Recall. If it cannot, the call goes on.
 func (t *trace) tellAccesses() {
-	if t.report.Unsure != "" || t.argument(3) < answerHead {
+	if t.report.Unsure != "" {
 		return
 	}
-	text := binary.NativeEndian.AppendUint64(nil, 0) // the head
+	var text []byte
 	for _, access := range t.report.Accesses {
 		var follows byte
 		if access.Follow {
@@ -99,6 +112,14 @@ func (t *trace) tellAccesses() {
 		}
 		text = append(append(append(text, byte(access.Kind), byte(access.Glance), follows), access.Path...), 0)
 	}
+	t.answer(text)
+}
+
+func (t *trace) answer(text []byte) {
+	if t.argument(3) < answerHead {
+		return
+	}
+	text = slices.Concat(make([]byte, answerHead), text)
 	binary.NativeEndian.PutUint32(text, Pass)
 	binary.NativeEndian.PutUint32(text[4:], uint32(len(text)))
 	if uint64(len(text)) > t.argument(3) {

@@ -83,6 +83,10 @@ type trace struct {
 	text     [unix.PathMax]byte // from the step's memory
 	target   [unix.PathMax]byte // of a link
 
+	words     []string // see Overhear
+	heard     map[string]bool
+	heardText []byte // those, each with a zero at its end
+
 	shields    sync.WaitGroup
 	drop       chan struct{} // closed to end them
 	unshielded bool

@@ -1,0 +1,20 @@
+package e2e_test
+
+import "testing"
+
+func TestTranslationRefusesTheBuildersProcessorBehindAScript(t *testing.T) {
+	const refusal = "-march=native means the processor"
+	for name, c := range map[string]struct{ script, failure string }{
+		"an argument":       {"cc -c ../a.c -o a.o $(cat ../flags)", refusal},
+		"a response file":   {"cd ..; cc -c a.c -o build/a.o @flags", refusal},
+		"after many others": {"cc -c ../a.c -o a.o $(seq -f -DM%g 2000) $(cat ../flags)", refusal},
+		"one that is unused": {
+			`env FAST="$(cat ../flags)" sh -c ": $(cat ../flags); cc -c ../a.c -o a.o -DKIND=native"`, "",
+		},
+	} {
+		t.Run(name, translated{
+			edges: "build a.o: sh ../a.c\n  c = sh ../script", failure: c.failure,
+			files: names{"p/a.c": "", "p/flags": "-march=native", "p/script": c.script},
+		}.check)
+	}
+}
