@@ -3,6 +3,8 @@ package e2e_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // Each script fails if it finds what "ninja all" leaves, and only then.
@@ -122,11 +124,12 @@ func TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd(t *testing.T) {
 	}
 }
 
-// A trial leaves /dev/shm alone, so the test can count its runs there.
+// A trial undoes all files, so the test counts its runs in the step's own message queues.
 func TestAFailureIsNotBlamedOnTimesAfterAFewRuns(t *testing.T) {
+	testkit.Need(t, "/usr/bin/ipcmk", "/usr/bin/ipcs")
 	w := suiteCase{cmake: "add_test(NAME a COMMAND sh ../project/script)", files: names{"script": `
 		test -s ../project/a.c && test -s ../project/CMakeLists.txt
-		echo >>/dev/shm/runs
-		case $(wc -l </dev/shm/runs) in 1 | 3 | 5) false; esac`}}.write(t)
+		ipcmk -Q
+		case $(ipcs -q | grep -c ^0x) in 1 | 3 | 5) false; esac`}}.write(t)
 	contains(t, "failure", expectTests(t, w, 1, "a:failure").Failure.Message, "passed by chance")
 }
