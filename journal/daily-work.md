@@ -14,7 +14,7 @@ The price is one more configuration for each goal. Edges never see the variable,
 
 **`install`** is the tool's own edge with `DESTDIR`. A prefix in its place would lose the files with absolute destinations, and change paths that are compiled in.
 
-**`quarry run`** copies the build directory without objects. To copy only the libraries that the loader names would miss plugins and data beside the program. `LD_LIBRARY_PATH` comes from the files' own run paths. To patch those would change the bytes that were tested, and a mount at `/build` needs a user namespace, which hides the user's groups and `sudo` from the program. For gdb, `-fdebug-prefix-map` would make each checkout's objects differ, so it gets substitutions.
+**`quarry run`** copies the build directory without objects. To copy only the libraries that the loader names would miss plugins and data beside the program. The copies get [run paths of their own](bugs/run-passes-libraries-on.md), after `LD_LIBRARY_PATH` had reached other programs. For gdb, `-fdebug-prefix-map` would make each checkout's objects differ, so it gets substitutions.
 
 **The date.** I first took RocksDB's reruns for an effect of `string(TIMESTAMP)` alone. But CMake had never read the edited file. Quarry had: on finding the present second in an output, it searched all inputs for that text, and so came to depend on each. `why` was true to the record, and useless. The search now covers only files that the step has opened, which removes the cause, also for old recipes and for `date`. The fixed date then keeps a real change of the configuration from running every link and test. It is the generator's alone, since `SOURCE_DATE_EPOCH` also changes how Python checks its bytecode, and what tests of clocks see.
 

@@ -87,3 +87,5 @@
 | [`quarry compare` with a build that 0.9 pinned lists every inner step](../compare-with-an-old-pin.md) | open |
 | [The alert for added waits fires on an idle farm](../second-runs-count-as-waits.md) | open |
 | [`quarry replay` calls another failure the same as the cluster's](../replay-compares-only-names.md) | open |
+| [`quarry test` passed without the tests of a broken program](../tests-of-a-broken-program.md) | A broken command that follows a program may have added tests. |
+| [A flaky test passed, though two of its runs had failed](../flaky-test-blamed-on-times.md) | Four runs were too few to blame the sources' times. |
