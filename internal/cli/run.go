@@ -140,7 +140,7 @@ func (r *runCommand) bring(ctx context.Context, source client.Source) (here *pro
 		if !outputs[0].Executable {
 			return usageErrorf("%s is built, but it is no program", name)
 		}
-		here, err = project.CopyProgram(ctx, store, source.File, outputs[0])
+		here, err = r.project.CopyProgram(ctx, store, source.File, outputs[0])
 		return err
 	})
 	return here, err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -44,6 +45,23 @@ func readRecipe(text []byte) (whole, configure object, err error) {
 func IsRecipe(text []byte) bool {
 	_, _, err := readRecipe(text)
 	return err == nil
+}
+
+// Modules is where steps find the modules that a project needs.
+const Modules = top + modulesInput
+
+// Sources returns the directory that steps see as the project, for a recipe that lies in dir. With a workspace or a
+// replaced module, it may lie above.
+func Sources(text []byte, dir string) string {
+	_, configure, _ := readRecipe(text)
+	run, _ := configure["run"].([]any)
+	for _, word := range run {
+		if place, ok := strings.CutPrefix(fmt.Sprint(word), "--dir="); ok {
+			up, _ := filepath.Rel(place, ".") // it leads down
+			return filepath.Join(dir, up)
+		}
+	}
+	return dir
 }
 
 // ForTarget returns a recipe that has an output of that name. A target with a slash is a program's directory.

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/goal"
+	"github.com/quarrylabs/quarry/internal/gobuild"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -29,6 +30,7 @@ type Copy struct {
 	root    string // stands for the steps' /build
 	sources string // the user's
 	files   map[string]content.Node
+	isGo    bool
 }
 
 // copyRoot returns the place of one recipe's copy for one purpose.
@@ -43,14 +45,19 @@ func copyRoot(recipeFile, purpose string) (string, error) {
 	return filepath.Join(cache, "quarry", "built", strings.NewReplacer(":", "-", ";", "-", "$", "-").Replace(name)), err
 }
 
-// CopyProgram brings one file here.
-func CopyProgram(ctx context.Context, store content.Store, recipeFile string, program content.Entry) (*Copy, error) {
+// CopyProgram brings one file here. p is a project of Go, or nil for a plain recipe.
+func (p *Project) CopyProgram(
+	ctx context.Context, store content.Store, recipeFile string, program content.Entry,
+) (*Copy, error) {
 	root, err := copyRoot(recipeFile, "program "+program.Name)
 	if err != nil {
 		return nil, err
 	}
 	c := &Copy{Layout: goal.Layout{File: path.Join(step.DefaultDir, program.Name)}, root: root}
 	c.files = map[string]content.Node{c.File: program.Node}
+	if p != nil {
+		c.sources, c.isGo = gobuild.Sources(p.Text, p.Dir), true
+	}
 	return c, c.update(ctx, store)
 }
 

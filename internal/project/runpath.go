@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/gobuild"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -53,7 +54,10 @@ func (c *Copy) runPath(name, list string) (string, error) {
 	var entries []string
 	for entry := range strings.SplitSeq(list, ":") {
 		dir := path.Clean(strings.NewReplacer("${ORIGIN}", path.Dir(name), "$ORIGIN", path.Dir(name)).Replace(entry))
-		if step.Within(entry, step.DefaultDir) {
+		if c.isGo && step.Within(dir, gobuild.Modules) { // the loader would take the system's in their place
+			return "", fmt.Errorf("%s loads libraries from the module's directory %s, which only the cluster has; "+
+				"copy that module into the project, and name it in a replace line", path.Base(name), dir)
+		} else if step.Within(entry, step.DefaultDir) {
 			relative, _ := filepath.Rel(path.Dir(name), dir) // both are absolute
 			entry = "$ORIGIN/" + relative
 		}

@@ -86,3 +86,23 @@ func TestHelper(t *testing.T) {
 	contains(t, "the report", p.Read("junit.xml"), "Test I/O incomplete")
 	p.do("sed -i /Stdout.=/s/os.Stdout/nil\\;_=os.Stdout/ app_test.go; $quarry test")
 }
+
+func TestRunGivesAGoProgramTheProjectsLibrary(t *testing.T) {
+	testkit.Need(t, "/usr/bin/gcc")
+	p := smallGoProject(t)
+	p.Write("app/lib/z.c", `const char *zlibVersion(void) { return "from the project"; }`) // the system has a libz too
+	p.Write("app/main.go", "package main\n// #cgo LDFLAGS: -L${SRCDIR}/lib -lz -Wl,-rpath,${SRCDIR}/lib\n"+
+		"// const char *zlibVersion(void);\nimport \"C\"\nfunc main() { print(C.GoString(C.zlibVersion())) }\n")
+	p.do("cd lib; gcc -shared -fPIC -Wl,-soname,libz.so.1 -o libz.so.1 z.c; ln -s libz.so.1 libz.so")
+	// With a workspace, the project of the steps begins above the recipe.
+	for _, layout := range []string{":", "rm build.json; cd ..; go work init app; cd app"} {
+		p.do(layout + "; $quarry init")
+		p.Quarry("run", "app/build.json^app").Expect(t, 0, "from the project")
+	}
+	p.do("sed -i 's|rpath,${SRCDIR}|rpath,/build/modules/m@v1|' main.go")
+	if result := p.Quarry("run", "app/build.json^app"); result.Code == 0 {
+		t.Errorf("with a library in a module, it printed %q", result.Stderr)
+	} else {
+		contains(t, "the refusal", result.Stderr, "m@v1/lib, which only the cluster has")
+	}
+}

@@ -85,3 +85,4 @@
 | [An error in `//go:embed` names the wrong line](../go-embed-wrong-line.md) | open |
 | [For Go, `init --no-git` still sends the commit's hash](../go-no-git-sends-the-commit.md) | open |
 | [`vendor --mirror` does not help a crate whose index is not on HTTP](../cargo-mirror-and-git-index.md) | open |
+| [`quarry run` gave a Go program the system's library](../go-run-loads-the-system.md) | Its copy knows which directory stands for the project. |
