@@ -14,3 +14,6 @@ No entry of 0.10 is met again: the generator runs the client's program, which ha
 **Cost.** `--check` passes over Go's tests, but not over their compiles or vet. `quarry test --runs` repeats them.
 
 **Tests.** `TestGoRepeats` builds, checks, has everything collected, and builds again. `TestDailyWorkRepeats`, `TestVendoringRepeats` and `TestExamplesRepeatOnceCollected` do that for all else that Quarry generates, and found nothing.
+
+**The search for more.** Once, 123 end-to-end tests of translations, daily work and `vendor` ran with a `--check` after each success, about 500 in all. Those that differed have commands that vary on purpose, or a generator that lacks the mark which `init` gives it, but for one.
+The install edge of an `ExternalProject` fails `--check`: CMake cuts a built file's time to seconds, `clock.read` then does not know it, and the tick in the notes depends on when the step began.
