@@ -5,14 +5,12 @@ package git
 import (
 	"context"
 	"errors"
-	"os"
-	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
 // An inquiry gathers one checkout's answers, several at a time. After an error they are of no use.
@@ -50,7 +48,7 @@ func (c *Checkout) ask(ctx context.Context, project, cache string, submitted Sub
 		q.setIf(answers.HasTwin, strings.TrimPrefix(branch, "refs/heads/") != q.git("", "symbolic-ref", "-q", "--short",
 			"HEAD"))
 	})
-	q.work.Go(q.askSettings)
+	q.work.Go(func() { q.askSettings(submitted) })
 	q.work.Go(q.askPrivateNames)
 	q.work.Go(func() { q.askSources(project, submitted) })
 	q.work.Go(q.askChanges)
@@ -102,7 +100,12 @@ func (q *inquiry) failure() error {
 
 // git returns what a command prints, without the end of its last line.
 func (q *inquiry) git(input string, arguments ...string) string {
-	output, err := q.checkout.run(q.ctx, input, arguments...)
+	return q.gitOn("", input, arguments...)
+}
+
+// gitOn is git with a scratch index, unless that is "".
+func (q *inquiry) gitOn(index, input string, arguments ...string) string {
+	output, err := q.checkout.runOn(q.ctx, index, input, arguments...)
 	if err != nil && !errors.Is(err, errNone) {
 		q.fail(err)
 	}
@@ -116,59 +119,10 @@ func (q *inquiry) digits(option string) string {
 	return strconv.Itoa(len(q.git("", "rev-parse", option, q.commit)))
 }
 
-// askChanges runs no comparison whose outcome the status has already shown.
-func (q *inquiry) askChanges() {
-	status := q.git("", "status", "--porcelain")
-	var staged, unstaged, both, submodules bool
-	for line := range strings.Lines(status) {
-		if len(line) > 3 && line[0] != '?' {
-			staged, unstaged, both = staged || line[0] != ' ', unstaged || line[1] != ' ', both || line[:2] == "MM"
-			name := strings.TrimSuffix(line[3:], "\n")
-			if unquoted, err := strconv.Unquote(name); err == nil {
-				name = unquoted
-			}
-			info, err := os.Lstat(path.Join(q.checkout.Top, name))
-			submodules = submodules || err == nil && info.IsDir()
-		}
-	}
-	diffs := map[answers.Diff]diff{answers.Unstaged: q.diff(unstaged), answers.Staged: q.diff(staged, "--cached")}
-	if diffs[answers.SinceHead] = diffs[answers.Unstaged]; staged && q.commit != "" {
-		diffs[answers.SinceHead] = q.diff(true, q.commit)
-	}
-	for which, d := range diffs {
-		q.setIf(which.Differs(), d.names != "")
-		q.set(which.Names(), d.names)
-		q.set(which.Summary(), d.summary)
-	}
-	if q.set(answers.Status, status); submodules {
-		status = q.git("", "-c", "color.status=false", "status", "--short", "--no-branch")
-	}
-	q.set(answers.ShortStatus, status)
-	q.setIf(answers.SubmodulesDirty, submodules)
-	// A staged change counts even if the file has been put back.
-	q.setIf(answers.IsDirty, both || diffs[answers.SinceHead].names != "")
-}
+// commonBranch matches the descriptions by a branch that any clone may have, which give nothing away.
+var commonBranch = lazy.Regexp(`^(heads|remotes/origin)/(HEAD|main|master)(-\d+-g[0-9a-f]+)?$`)
 
-type diff struct{ names, summary string }
-
-func (q *inquiry) diff(mayDiffer bool, options ...string) (d diff) {
-	if !mayDiffer {
-		return d
-	}
-	var names []string
-	command := slices.Concat([]string{"diff", "--no-color", "--raw", "--shortstat"}, options, []string{"--"})
-	for line := range strings.SplitSeq(q.git("", command...), "\n") {
-		// Such a line has two modes and two objects, and then what --name-status prints.
-		if fields := strings.SplitN(line, " ", 5); strings.HasPrefix(line, ":") && len(fields) == 5 {
-			names = append(names, fields[4])
-		} else {
-			d.summary = line
-		}
-	}
-	d.names = strings.Join(names, "\n")
-	return d
-}
-
+// askSubmodules withholds a description that names a remote, or a branch that is not checked out.
 func (q *inquiry) askSubmodules() {
 	var listing string
 	if q.checkout.Below(q.checkout.Top).Tracks(".gitmodules") {
@@ -178,5 +132,28 @@ func (q *inquiry) askSubmodules() {
 			listing = answers.Unknown
 		}
 	}
-	q.set(answers.Submodules, strings.TrimSuffix(listing, "\n"))
+	lines := strings.Split(strings.TrimSuffix(listing, "\n"), "\n")
+	for i, line := range lines {
+		name, description := answers.SubmoduleIn(line)
+		// The name of any other reference has a slash, but for the stash.
+		if !strings.Contains(description, "/") || commonBranch().MatchString(description) {
+			continue
+		}
+		inner := &Checkout{Top: q.checkout.absolute(name)}
+		// After an error, it is withheld.
+		branch, _ := inner.run(q.ctx, "", "symbolic-ref", "--quiet", "HEAD")
+		if branch != "refs/"+description+"\n" && !inner.hasTag(q.ctx, description) {
+			lines[i] = strings.TrimSuffix(line, description+")") + answers.Unknown + ")"
+		}
+	}
+	q.set(answers.Submodules, strings.Join(lines, "\n"))
+}
+
+// distance matches what git describe puts after a name.
+var distance = lazy.Regexp(`(-\d+-g[0-9a-f]+|[~^].*)$`)
+
+// hasTag reports whether a description begins with one.
+func (c *Checkout) hasTag(ctx context.Context, description string) bool {
+	_, err := c.run(ctx, "", "show-ref", "--verify", "refs/tags/"+distance().ReplaceAllString(description, ""))
+	return err == nil
 }

@@ -47,13 +47,14 @@ func (s Submitted) Add(dir string, tree content.Node, bundle *content.Bundle) er
 
 func (q *inquiry) askSources(project string, submitted Submitted) {
 	var parts [answers.SourceParts][]byte
-	prefix := ""
+	prefix, assumes := "", false
 	if project != q.checkout.Top {
 		prefix = q.checkout.relative(project) + "/"
 	}
 	for _, record := range records(q.git("", "ls-files", "-z", "--stage", "-v")) {
 		head, name, _ := strings.Cut(record, "\t")
 		fields := strings.Fields(head) // a flag, the mode, the object and the stage
+		assumes = assumes || fields[0][0] >= 'a'
 		if name, isInside := strings.CutPrefix(name, prefix); isInside {
 			source := answers.Source{Flag: fields[0], Mode: fields[1], Object: fields[2], State: answers.Absent}
 			if node, isThere := submitted[project+"/"+name]; isThere {
@@ -63,6 +64,7 @@ func (q *inquiry) askSources(project string, submitted Submitted) {
 			parts[part] = source.Append(parts[part], key)
 		}
 	}
+	q.setIf(answers.AssumesUnchanged, assumes)
 	for part, text := range parts {
 		q.set(answers.Sources(part), string(text))
 	}

@@ -1,11 +1,10 @@
 package git
 
-// This file finds the user's settings that change an answer. Steps get only their names.
+// This file finds the user's settings that may change an answer. Steps get only their names.
 
 import (
 	"maps"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,50 +12,73 @@ import (
 	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
-var (
-	isOff    = regexp.MustCompile(`(?i)^(false|no|off|0)$`).MatchString
-	isOn     = func(value string) bool { return !isOff(value) }
-	isAlways = func(value string) bool { return strings.EqualFold(value, "always") }
-	isNotUTF = func(value string) bool { return !strings.HasPrefix(strings.ToLower(value), "utf") }
-	isAny    = func(string) bool { return true }
-)
-
-// counts tells, for each setting, whether a value changes what git prints to a pipe.
-var counts = map[string]func(value string) bool{
-	"log.date":         func(value string) bool { return value != "default" },
-	"log.decorate":     func(value string) bool { return value != "auto" && isOn(value) },
-	"log.abbrevcommit": isOn, "log.showsignature": isOn, "log.mailmap": isOff, "format.pretty": isAny,
-	"i18n.logoutputencoding": isNotUTF, "i18n.commitencoding": isNotUTF,
-	"color.ui": isAlways, "color.diff": isAlways, "color.status": isAlways,
-	"status.branch": isOn, "status.relativepaths": isOff, "status.showuntrackedfiles": isAny,
-	answers.IgnoresSubmodules: func(value string) bool { return value != "none" && value != "untracked" },
-}
+// harmless matches "name=value", in lower case, for the settings that are known to change no answer of the stand-in's:
+// they are about something else, or the answers that the user's git has printed already follow them.
+// Any other in one of answers.Sections counts.
+var harmless = lazy.Regexp(`(?s)^(` +
+	`core\.(abbrev|alternaterefs\w+|askpass|attributesfile|bare|bigfilethreshold|check(roundtripencoding|stat)|` +
+	`comment(char|string)|commitgraph|(loose)?compression|createobject|deltabasecachelimit|editor|excludesfile|filemode|` +
+	`filesreflocktimeout|fs(cache|monitor\w*|ync\w*)|gitproxy|hidedotfiles|hookspath|ignore(case|stat)|logallrefupdates|` +
+	`longpaths|multipackindex|packed\w+|pager|precomposeunicode|prefersymlinkrefs|preloadindex|protect(hfs|ntfs)|notesref|` +
+	`repositoryformatversion|safecrlf|sharedrepository|sparsecheckout(cone)?|splitindex|sshcommand|symlinks|trustctime|` +
+	`untrackedcache|usebuiltinfsmonitor|warnambiguousrefs|whitespace|worktree)=.*|` +
+	`diff\.(\*\.\w+|algorithm|colormoved(ws)?|(compaction|indent)heuristic|(interhunk)?context|dirstat|external|(gui)?tool|` +
+	`(mnemonic|no|src|dst)prefix|renamelimit|renames|stat(graph|name)width|submodule|suppressblankempty|trustexitcode|` +
+	`wordregex|wserrorhighlight)=.*|` +
+	`format\.(attach|cc|cover\w+|encodeemailheaders|filenamemaxlength|forceinbodyfrom|from|headers|mboxrd|noprefix|notes|` +
+	`numbered|outputdirectory|sign(off|ature|aturefile)|subjectprefix|suffix|thread|to|useautobase)=.*|` +
+	`log\.(diffmerges|excludedecoration|follow|graphcolors|initialdecorationset|showroot)=.*|` +
+	`status\.(aheadbehind|displaycommentprefix|renamelimit|renames|short|showstash|submodulesummary)=.*|` +
+	`(color\.(\*\.\w+|advice|branch|grep|interactive|pager|push|remote|showbranch|transport)|` +
+	`column\.(branch|clean|status)|tag\.(forcesignannotated|gpgsign))=.*|` +
+	// These are harmless with some values.
+	`(core\.(quotepath|usereplacerefs)|log\.mailmap|status\.relativepaths|diff\.autorefreshindex|color\.\w+)=(true|yes|on|1)|` +
+	`(core\.autocrlf|log\.(abbrevcommit|decorate|showsignature)|status\.branch|diff\.relative|color\.\w+|` +
+	`apply\.ignorewhitespace)=(false|no|off|0|)|(log\.decorate|color\.\w+)=(auto|never)|` +
+	`column\.\w+=((column|row|plain|dense|nodense)[ ,]+)*(auto|never)([ ,]+(column|row|plain|dense|nodense))*|` +
+	`core\.eol=(lf|native)|log\.date=default|i18n\.(commit|logoutput)encoding=utf-?8|status\.showuntrackedfiles=normal|` +
+	`diff\.ignoresubmodules=(none|untracked)|apply\.whitespace=(no)?warn)$`)
 
 // ownIgnoreRule matches the setting by which one submodule is passed over.
-var ownIgnoreRule = lazy.Regexp(`^submodule\..*\.ignore$`)
+const ownIgnoreRule = `^submodule\..*\.ignore$`
 
-func (q *inquiry) askSettings() {
+func (q *inquiry) askSettings(submitted Submitted) {
 	listing := q.git("", "config", "-z", "--list")
 	if _, err := os.Lstat(q.checkout.Top + "/.gitmodules"); err == nil {
 		// A file that git cannot parse has stopped the status already, or does not matter.
-		rules, _ := q.checkout.run(q.ctx, "", "config", "-z", "--file=.gitmodules", "--get-regexp", ownIgnoreRule().String())
+		rules, _ := q.checkout.run(q.ctx, "", "config", "-z", "--file=.gitmodules", "--get-regexp", ownIgnoreRule)
 		listing = rules + listing
 	}
 	values := map[string]string{}
 	for _, record := range records(listing) {
-		name, value, _ := strings.Cut(record, "\n")
-		values[name] = value // the last one counts
+		name, value, hasValue := strings.Cut(record, "\n")
+		if values[name] = strings.ToLower(value); !hasValue { // the last one counts
+			values[name] = "true"
+		}
 	}
-	found := map[string]bool{}
+	_, hasMailmap := submitted[q.checkout.Top+"/.mailmap"]
+	_, noMailmap := os.Lstat(q.checkout.Top + "/.mailmap")
+	_, noGrafts := os.Lstat(q.checkout.absolute(q.git("", "rev-parse", "--git-path", "info/grafts")))
+	found := map[string]bool{
+		answers.OuterMailmap: noMailmap == nil && !hasMailmap, answers.Grafts: noGrafts == nil,
+		answers.Notes: q.git("", "for-each-ref", "--count=1", "refs/notes") != "",
+	}
 	for name, value := range values {
-		if ownIgnoreRule().MatchString(name) {
+		if first, last := strings.IndexByte(name, '.'), strings.LastIndexByte(name, '.'); first < last {
+			name = name[:first] + ".*" + name[last:] // that part is the user's own word
+		}
+		if name == "submodule.*.ignore" {
 			name = answers.IgnoresSubmodules
+		} else if name == "core.autocrlf" && value == "input" {
+			name = answers.StripsReturns
 		}
-		if matters := counts[name]; matters != nil && matters(value) {
-			found[name] = true
-		}
+		found[name] = found[name] || !harmless().MatchString(name+"="+value)
 	}
-	q.set(answers.Settings, strings.Join(slices.Sorted(maps.Keys(found)), " "))
+	for _, section := range answers.Sections {
+		q.set(answers.Settings(section), strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool {
+			return !found[name] || !strings.HasPrefix(name, section+".")
+		}), "\n"))
+	}
 	dates := ""
 	if found["log.date"] && q.commit != "" {
 		// With a value that git refuses, the stand-in refuses too.

@@ -64,10 +64,11 @@ func (c *Checkout) runOn(ctx context.Context, index, input string, arguments ...
 		command.Env = append(command.Env, "GIT_INDEX_FILE="+index)
 	}
 	err := command.Run()
-	if err := c.judge(ctx, arguments[0], err, strings.TrimSpace(messages.String())); err != nil {
+	err = c.judge(ctx, arguments[0], err, strings.TrimSpace(messages.String()))
+	if err != nil && !errors.Is(err, errNone) {
 		return "", err
 	}
-	return output.String(), nil
+	return output.String(), err
 }
 
 // judge takes the outcome of one of git's commands, and what it has printed on its standard error.

@@ -7,6 +7,8 @@
 // A step that walks the project, or the whole tree, therefore does not run again for a new commit.
 package answers
 
+import "strings"
+
 // Paths in the generator's working directory.
 const (
 	// Project has the sources.
@@ -61,8 +63,6 @@ const (
 	// HasTwin says that the branch's short name is another reference's too.
 	HasTwin File = "has-twin"
 
-	// Settings has the names, in lower case, of the user's settings that would change some answer.
-	Settings File = "settings"
 	// Dates has HEAD's two, as the user's git log prints them, with a zero between. Without log.date it is empty.
 	Dates File = "dates"
 	// PrivateNames has those of the files at the top of the real .git, with zeros between.
@@ -83,35 +83,86 @@ const (
 	// commit follows it as "tag NAME", with the time after that if it is annotated.
 	Outline File = "outline"
 
-	Status          File = "status"           // from git status --porcelain
-	ShortStatus     File = "short-status"     // from git status --short at the top, which says more of a submodule
-	IsDirty         File = "is-dirty"         // as git describe --dirty means it
-	SubmodulesDirty File = "submodules-dirty" // whether Status names a submodule
-	Submodules      File = "submodules"       // from git submodule status --recursive, or Unknown
-	Tracked         File = "tracked"          // from git ls-files -z, in the project
+	IsDirty          File = "is-dirty"          // from git describe --dirty
+	Stale            File = "stale"             // from git update-index --refresh
+	Unmerged         File = "unmerged"          // from git update-index -q --refresh
+	AssumesUnchanged File = "assumes-unchanged" // whether git is told so of some file
+	HasDisplaced     File = "has-displaced"     // whether a directory, which no status lists, has taken a tracked file's place
+	SubmodulesDirty  File = "submodules-dirty"  // whether one has changed in any way, whatever the settings pass over
+	Submodules       File = "submodules"        // from git submodule status --recursive, or Unknown
+	Tracked          File = "tracked"           // from git ls-files -z, in the project
 )
 
-// IgnoresSubmodules is among the Settings also if one submodule has its own rule.
-const IgnoresSubmodules = "diff.ignoresubmodules"
-
-// Unknown stands for an answer that git did not give.
+// Unknown stands for an answer that git did not give, or for a submodule's description that steps do not get.
 const Unknown = "?"
 
-// A Diff is one of git's comparisons.
-type Diff string
+// SubmoduleIn takes a line of Submodules: a sign, a commit, the path, and perhaps a description in brackets.
+func SubmoduleIn(line string) (name, description string) {
+	_, name, _ = strings.Cut(strings.TrimPrefix(line, " "), " ")
+	if start := strings.LastIndex(name, " ("); start >= 0 && line[0] != '-' {
+		return name[:start], strings.TrimSuffix(name[start+len(" ("):], ")")
+	}
+	return name, ""
+}
 
-// The comparisons.
+// Sections are those of git's settings that the stand-in's commands read.
+var Sections = strings.Fields("apply color column core diff format i18n log mailmap pretty status tag versionsort")
+
+// Settings has a line for the name, in lower case, of each in a section that is not known to be harmless.
+func Settings(section string) File { return File("settings-" + section) }
+
+// Some names among the Settings stand for more, or for what acts like a setting.
 const (
-	Unstaged  Diff = "unstaged"   // of the files with the index
-	Staged    Diff = "staged"     // of the index with HEAD
-	SinceHead Diff = "since-head" // of the files with HEAD
+	IgnoresSubmodules = "diff.ignoresubmodules" // also if one submodule has its own rule
+	StripsReturns     = "core.autocrlf, on input"
+	Grafts            = "core.grafts, the file .git/info/grafts"
+	Notes             = "log.notes, the references in refs/notes"
+	OuterMailmap      = "mailmap.file, or a .mailmap that is not among the project's files"
 )
 
+// A Status is one form of git status, at the top of the checkout. The short one says more of a submodule.
+type Status struct{ IsShort, HidesUntracked bool }
+
+// Statuses are all forms. The first is git status --porcelain.
+var Statuses = []Status{{false, false}, {false, true}, {true, false}, {true, true}}
+
+// Command returns git's arguments.
+func (s Status) Command() []string {
+	words := []string{"-c", "color.status=false", "status", "--no-branch", "--porcelain"}
+	if s.IsShort {
+		words[len(words)-1] = "--short"
+	}
+	if s.HidesUntracked {
+		words = append(words, "-uno")
+	}
+	return words
+}
+
+// File has what the Command prints.
+func (s Status) File() File { return File("status" + strings.Join(s.Command()[4:], "")) }
+
+// A Diff is one of git's comparisons, by its arguments. Each is made with a refreshed index.
+type Diff string
+
+// Comparisons that are named elsewhere.
+const (
+	Staged     Diff = "diff --cached"
+	FilesIndex Diff = "diff-files"
+	FilesHead  Diff = "diff-index HEAD"
+)
+
+// Diffs are all comparisons.
+var Diffs = []Diff{"diff", "diff HEAD", Staged, FilesIndex, FilesHead, "diff-index HEAD --cached"}
+
 // Differs says whether the comparison finds anything.
-func (d Diff) Differs() File { return File(d + "-differs") }
+func (d Diff) Differs() File { return d.file("differs") }
 
-// Names has what git diff --name-status prints.
-func (d Diff) Names() File { return File(d + "-names") }
+// Names has what it prints with --name-status.
+func (d Diff) Names() File { return d.file("names") }
 
-// Summary has what git diff --shortstat prints.
-func (d Diff) Summary() File { return File(d + "-summary") }
+// Summary has what it prints with --shortstat.
+func (d Diff) Summary() File { return d.file("summary") }
+
+func (d Diff) file(part string) File {
+	return File(strings.ReplaceAll(string(d), " ", "-") + "-" + part)
+}

@@ -5,6 +5,7 @@ package standin
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,12 @@ import (
 var (
 	errContent       = errors.New("they get only the names of the changed files, and this checkout is dirty")
 	errUntrackedMode = errors.New("they get only the untracked files that status.showUntrackedFiles lets through")
+	errAssumed       = errors.New("git is told to assume that some file is unchanged")
 	errNoChange      = errors.New("they cannot change the checkout")
 )
+
+// porcelain has what git status --porcelain prints.
+var porcelain = answers.Status{}.File()
 
 const untrackedMode = "status.showuntrackedfiles"
 
@@ -77,35 +82,41 @@ func (q *question) status() (Reply, error) {
 	} else if !a.has("--porcelain", "-s", "--short", "-z") {
 		return Reply{}, errors.New("they get only its short form, which --porcelain prints")
 	}
-	untracked := a.last("--untracked-files")
-	hides, opens := a.has("-uno") || untracked == "no", a.has("-u", "-uall", "--untracked-files") && untracked != "normal"
-	if !hides && a.has("-u", "-uall", "-unormal", "--untracked-files") && q.hasSetting(untrackedMode) {
+	var form answers.Status
+	untracked := ""
+	for _, o := range a.options { // the last of each kind counts
+		switch o.name {
+		case "--porcelain", "-s", "--short":
+			form.IsShort = o.name != "--porcelain"
+		case "-u", "--untracked-files":
+			untracked = cmp.Or(o.value, "all")
+		case "-uno", "-uall", "-unormal":
+			untracked = o.name[len("-u"):]
+		}
+	}
+	if form.HidesUntracked = untracked == "no"; untracked != "" && !form.HidesUntracked && q.hasSetting(untrackedMode) {
 		return Reply{}, errUntrackedMode
 	}
-	file := answers.ShortStatus
-	if a.has("--porcelain", "-z") {
-		file = answers.Status
-	}
-	lines := strings.Split(q.get(file), "\n")
-	lines = slices.DeleteFunc(lines, func(line string) bool { return hides && strings.HasPrefix(line, "??") })
 	nameIn := func(line string) string { return line[len("XY "):] }
-	if lines, err = q.narrow(strings.Join(lines, "\n"), append(a.operands, a.paths...), nameIn); err != nil {
+	lines, err := q.narrow(q.get(form.File()), append(a.operands, a.paths...), nameIn)
+	if err != nil {
 		return Reply{}, err
 	}
-	if !hides {
+	if !form.HidesUntracked {
 		err = q.checkUntracked(append(a.operands, a.paths...))
 	}
-	if file == answers.ShortStatus {
-		err = cmp.Or(err, q.checkSettings(q.settingsOfStatus(a, len(lines) == 0)...))
+	if form.IsShort {
+		err = cmp.Or(err, q.checkShortStatus(a, len(lines) == 0))
 	}
 	if err != nil {
 		return Reply{}, err
 	}
 	here := q.inCheckout()
-	isRelative := file == answers.ShortStatus && here != "."
+	isRelative := form.IsShort && !a.has("-z") && here != "."
 	for i, line := range lines {
 		isPlain, isDirectory := !strings.ContainsAny(line, `">`), strings.HasSuffix(strings.TrimSuffix(line, `"`), "/")
-		if strings.HasSuffix(a.last("--porcelain"), "2") || opens && isDirectory || !isPlain && (isRelative || a.has("-z")) {
+		lacksFiles := untracked == "all" && (isDirectory || q.is(answers.HasDisplaced))
+		if strings.HasSuffix(a.last("--porcelain"), "2") || lacksFiles || !isPlain && (isRelative || a.has("-z")) {
 			return Reply{}, errors.New("they do not get the changed files in that form")
 		} else if isRelative {
 			name, _ := filepath.Rel(here, line[3:]) // both start at the top
@@ -134,13 +145,14 @@ func (q *question) diff() (Reply, error) {
 	which, paths, err := q.comparison(a)
 	if err != nil {
 		return Reply{}, err
-	} else if which == answers.SinceHead && q.get(answers.Commit) == "" {
+	} else if strings.Contains(string(which), "HEAD") && q.get(answers.Commit) == "" {
 		return fatal("bad revision 'HEAD'")
 	}
 	differs, isQuiet := q.is(which.Differs()), a.has("--quiet", "-s", "--no-patch")
-	if q.command == "diff-index" && which == answers.SinceHead && q.is(answers.IsDirty) {
-		if differs = true; (!isQuiet || len(paths) > 0) && q.hasChangePutBack() {
-			return Reply{}, errors.New("a staged change has been put back, and they do not get its name")
+	if differs && q.command == "diff" {
+		if err := q.checkSettings("diff", spare(true, answers.IgnoresSubmodules), spare(isQuiet, "diff.orderfile"),
+			spare(q.inCheckout() == ".", "diff.relative")); err != nil {
+			return Reply{}, err
 		}
 	}
 	var lines []string
@@ -157,8 +169,6 @@ func (q *question) diff() (Reply, error) {
 		lines = nil
 	case a.has("--stat", "--numstat", "--raw", "-p", "--patch"):
 		return Reply{}, errContent
-	case q.command != "diff" && strings.Count(strings.Join(lines, ""), "\t") > len(lines):
-		return Reply{}, errors.New("they do not get renamed files in that form")
 	case a.has("--name-only"):
 		for i, line := range lines {
 			lines[i] = line[strings.LastIndexByte(line, '\t')+1:]
@@ -175,56 +185,48 @@ func (q *question) diff() (Reply, error) {
 	return reply, err
 }
 
-// hasChangePutBack reports whether a file is as in HEAD, but not in the index. Only diff-index lists such a file.
-func (q *question) hasChangePutBack() bool {
-	for line := range strings.SplitSeq(q.get(answers.Status), "\n") {
-		name, wasChangedTwice := strings.CutPrefix(line, "MM ")
-		if wasChangedTwice && !strings.Contains(q.get(answers.SinceHead.Names())+"\n", "\t"+name+"\n") {
-			return true
-		}
-	}
-	return false
-}
-
 // comparison returns what a diff compares, and for which paths.
 func (q *question) comparison(a arguments) (which answers.Diff, paths []string, _ error) {
-	which, paths = answers.Unstaged, a.operands
-	if len(paths) > 0 && q.command != "diff-files" && q.isHead(paths[0]) {
-		which, paths = answers.SinceHead, paths[1:]
-	}
-	for _, name := range paths {
-		if resolve(q.dir, name) == "" || len(a.paths) > 0 { // then git takes it for a revision
-			return "", nil, errors.New("they can compare the files only with the index and with HEAD")
-		}
+	which, paths = answers.Diff(q.command), a.operands
+	if len(paths) > 0 && q.isHead(paths[0]) {
+		which, paths = which+" HEAD", paths[1:]
 	}
 	if a.has("--cached", "--staged") {
+		which += " --cached"
+	}
+	if which == "diff HEAD --cached" && q.get(answers.Commit) != "" { // git's manual gives these as one command
 		which = answers.Staged
+	}
+	isRevision := func(name string) bool { return resolve(q.dir, name) == "" || len(a.paths) > 0 } // as git takes it
+	if !slices.Contains(answers.Diffs, which) || slices.ContainsFunc(paths, isRevision) {
+		return "", nil, errors.New("they can compare the files only with the index and with HEAD")
 	}
 	return which, slices.Concat(paths, a.paths), nil
 }
 
+// updateIndex heeds only the options that come before the refresh, as git does.
 func (q *question) updateIndex() (Reply, error) {
 	a, err := q.arguments("-q --refresh --really-refresh --ignore-submodules --unmerged")
 	if err != nil || len(a.operands)+len(a.paths) > 0 {
 		return Reply{}, cmp.Or(err, errNoChange)
-	} else if len(a.options) == 0 || a.options[0].name == "-q" || !q.is(answers.Unstaged.Differs()) {
-		// A later -q comes too late.
-		return Reply{}, nil
 	}
 	var reply Reply
-	// One that is at its commit needs no update, whatever its files hold.
-	submodules := strings.Split(q.get(answers.Submodules), "\n")
-	for line := range strings.SplitSeq(q.get(answers.Unstaged.Names()), "\n") {
-		name := line[strings.LastIndexByte(line, '\t')+1:]
-		isCurrent := func(line string) bool { return strings.HasPrefix(line, " ") && submoduleIn(line) == name }
-		if !slices.ContainsFunc(submodules, isCurrent) {
-			reply.Output += name + ": needs update\n"
+	for i, o := range a.options {
+		before, file := arguments{options: a.options[:i]}, answers.Stale
+		if before.has("-q") {
+			file = answers.Unmerged
+		}
+		switch {
+		case !strings.HasSuffix(o.name, "-refresh"):
+		case o.name == "--really-refresh" && q.is(answers.AssumesUnchanged):
+			return Reply{}, errAssumed
+		case before.has("--unmerged") && q.get(answers.Unmerged) != "":
+			return Reply{}, unknownOption("--unmerged during a conflict")
+		case q.get(file) != "":
+			reply, err = Reply{Output: reply.Output + q.get(file) + "\n", Code: 1}, cmp.Or(err, q.checkSubmodules(before))
 		}
 	}
-	if reply.Output != "" && !a.has("-q") {
-		reply.Code = 1
-	}
-	return reply, nil
+	return reply, err
 }
 
 // fromTop matches a path that git reads from the top of the checkout.
@@ -241,9 +243,12 @@ func (q *question) lsFiles() (Reply, error) {
 		return Reply{}, err
 	case asksOthers && q.hasSetting(untrackedMode):
 		return Reply{}, errUntrackedMode
-	case asksOthers && (!a.has("--exclude-standard") || strings.Contains("\n"+q.get(answers.Status), "\n??")):
+	case asksOthers && (!a.has("--exclude-standard") || q.is(answers.HasDisplaced) ||
+		strings.Contains("\n"+q.get(porcelain), "\n??")):
 		return Reply{}, errors.New("they get untracked files only as git status --porcelain prints them")
-	case asksChanged && q.is(answers.Unstaged.Differs()):
+	case asksChanged && q.is(answers.AssumesUnchanged):
+		return Reply{}, errAssumed
+	case asksChanged && q.get(answers.Stale) != "":
 		return Reply{}, errors.New("they get changed files only as git status --porcelain and git diff --name-only " +
 			"print them")
 	case (asksOthers || asksChanged) && !a.has("-c", "--cached"):
@@ -259,10 +264,14 @@ func (r *repository) listTracked(a arguments) (Reply, error) {
 	var entries strings.Builder
 	const sha1Digits = 40
 	object := strings.Repeat("1", max(len(r.get(answers.Commit)), sha1Digits))
-	for name := range strings.SplitSeq(r.get(answers.Tracked), "\x00") {
-		if name != "" {
-			entries.WriteString("100644 " + object + "\t" + name + "\x00")
+	names, stage := strings.Split(r.get(answers.Tracked), "\x00"), 0
+	for i, name := range names[:len(names)-1] {
+		if i > 0 && name == names[i-1] { // a path in conflict is there for each of its stages
+			stage++
+		} else if stage = 0; name == names[i+1] {
+			stage = 1
 		}
+		fmt.Fprintf(&entries, "100644 %s %d\t%s\x00", object, stage, name)
 	}
 	r.workTree, r.input = r.home, strings.NewReader(entries.String())
 	if reply, err := trust(r.run("update-index", "-z", "--index-info")); err != nil {

@@ -141,9 +141,6 @@ func (q *question) log() (Reply, error) {
 	if q.asksIfCommitted(a) {
 		q.words, a.operands = a.words(), nil
 	}
-	if err := q.heedLogSettings(a); err != nil {
-		return Reply{}, err
-	}
 	return q.walk(a, 0)
 }
 
@@ -214,6 +211,9 @@ func (q *question) walk(a arguments, has parts) (Reply, error) {
 			return Reply{}, unknownOption(found)
 		}
 	}
+	if err := q.heedLogSettings(a); err != nil {
+		return Reply{}, err
+	}
 	return q.aboutCommits(a.operands, has)
 }
 
@@ -258,5 +258,10 @@ func (q *question) tag() (Reply, error) {
 	case !a.has("--points-at") && !q.is(answers.HasAllTags) && (!a.has("--merged") || q.is(answers.IsCut)):
 		return Reply{}, errOtherTags
 	}
-	return q.aboutCommits(strings.Fields(strings.Join(a.values("--points-at", "--merged", "--contains"), " ")), withTags)
+	revisions := strings.Fields(strings.Join(a.values("--points-at", "--merged", "--contains"), " "))
+	reply, err := q.aboutCommits(revisions, withTags)
+	if err == nil && strings.Count(reply.Output, "\n") > 1 {
+		err = q.checkTagOrder(a)
+	}
+	return reply, err
 }

@@ -118,9 +118,9 @@ func (q *question) compare(name string, isThere bool) error {
 		e.letter = 'D'
 	case mode != source.Mode:
 		return errChanged(e.name, "whether its mode counts")
-	case isObject(data, source.Object):
+	case isObject(data, source.Object) && strings.Contains("\n"+q.stored(answers.Stale), "\n"+e.name+": "):
 		e.letter = ' '
-	case isObject(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), source.Object):
+	case isObject(data, source.Object) || isObject(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), source.Object):
 		return errChanged(e.name, "whether its line ends count")
 	}
 	q.edited.tracked = append(q.edited.tracked, e)
@@ -177,8 +177,10 @@ func (q *question) compareSubmodule(name string) error {
 	if !inner.is(answers.IsDirty) || inner.unread != nil {
 		return errors.Join(inner.unread, errChanged(e.name, ""))
 	}
-	q.edited.tracked = append(q.edited.tracked, e)
-	return q.checkSettings(answers.IgnoresSubmodules)
+	if q.edited.tracked = append(q.edited.tracked, e); q.hasSetting(answers.IgnoresSubmodules) {
+		return errSetting(answers.IgnoresSubmodules)
+	}
+	return nil
 }
 
 // checkConversions refuses a changed file that git would pass through a filter before it compares it.
@@ -238,7 +240,7 @@ func (q *question) checkUntracked(paths []string) error {
 	for _, name := range ignored {
 		delete(doubtful, prefix+name)
 	}
-	for line := range strings.SplitSeq(q.stored(answers.Status), "\n") {
+	for line := range strings.SplitSeq(q.stored(porcelain), "\n") {
 		if !strings.HasPrefix(line, "??") {
 			continue
 		}

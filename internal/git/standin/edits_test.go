@@ -58,14 +58,20 @@ func TestAnswersFollowTheBuildsOwnEdits(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			project := filepath.Join(testkit.GitScript(t, c.script), c.project)
-			place := stage(t, project)
-			testkit.GitScriptIn(t, project, c.build)
-			written := testkit.GitScriptIn(t, place.Root+"/project", `find . -exec touch -h -d @1 {} +; `+c.build+
-				`; find "$PWD" -newermt @2 -o -perm -100`)
-			place.Written = func() ([]string, error) { return strings.Split(written, "\n"), nil }
+			place := afterBuild(t, stage(t, project), project, c.build)
 			compareWithGit(t, place, project, ".", c.answered, moreQuestions)
 		})
 	}
+}
+
+// afterBuild runs a script both in the checkout and in the step's sources.
+func afterBuild(t *testing.T, place Place, project, script string) Place {
+	t.Helper()
+	testkit.GitScriptIn(t, project, script)
+	written := testkit.GitScriptIn(t, place.Root+"/project", `find . -exec touch -h -d @1 {} +; `+script+
+		`; find "$PWD" -newermt @2 -o -perm -100`)
+	place.Written = func() ([]string, error) { return strings.Split(written, "\n"), nil }
+	return place
 }
 
 func TestTheUsersSettingsGiveNoFalseAnswer(t *testing.T) {

@@ -142,11 +142,12 @@ func writeObjects(dir, batch string) error {
 // run runs the system's git, whatever comes of it.
 func (r *repository) run(words ...string) (Reply, error) {
 	git, err := r.systemsGit()
-	if err != nil {
+	options, refusal := r.coreOptions()
+	if err = errors.Join(err, refusal); err != nil {
 		return Reply{}, err
 	}
 	var output, messages strings.Builder
-	process := exec.Command(git, slices.Concat(r.settings, words)...)
+	process := exec.Command(git, slices.Concat(options, r.settings, words)...)
 	process.Dir, process.Stdin, process.Stdout, process.Stderr = r.dir, r.input, &output, &messages
 	process.Env = append(process.Environ(), "GIT_DIR="+r.gitDir, "GIT_WORK_TREE="+r.workTree, "LANGUAGE=en")
 	if err := process.Run(); process.ProcessState == nil || !process.ProcessState.Exited() {

@@ -16,9 +16,14 @@ import (
 
 // revision returns how to work out an answer after some edits, or nil for one that no edit changes.
 func revision(file answers.File) func(*question, []edit) (string, error) {
+	for _, form := range answers.Statuses {
+		if file == form.File() {
+			return func(q *question, edits []edit) (string, error) { return q.reviseStatus(form, edits) }
+		}
+	}
 	switch file {
-	case answers.Status, answers.ShortStatus:
-		return func(q *question, edits []edit) (string, error) { return q.reviseStatus(file, edits) }
+	case answers.Stale:
+		return (*question).reviseStale
 	case answers.IsDirty:
 		return (*question).reviseDirt
 	case answers.SubmodulesDirty:
@@ -27,7 +32,10 @@ func revision(file answers.File) func(*question, []edit) (string, error) {
 			return cmp.Or(yesIf(hasOne), q.stored(file)), nil
 		}
 	}
-	for _, which := range []answers.Diff{answers.Unstaged, answers.SinceHead} {
+	for _, which := range answers.Diffs {
+		if strings.HasSuffix(string(which), "--cached") {
+			continue
+		}
 		switch file {
 		case which.Differs():
 			return func(q *question, edits []edit) (string, error) {
@@ -105,14 +113,17 @@ func (q *question) statusLines(file answers.File) (tracked map[string]string, un
 	return tracked, untracked
 }
 
-func (q *question) reviseStatus(file answers.File, edits []edit) (string, error) {
-	lines, untracked := q.statusLines(file)
+// intent matches a status after git add --intent-to-add. Git may pair that file with any other.
+var intent = lazy.Regexp(`(?m)^ [AR]`)
+
+func (q *question) reviseStatus(form answers.Status, edits []edit) (string, error) {
+	lines, untracked := q.statusLines(form.File())
 	for _, e := range edits {
 		line := []byte(cmp.Or(lines[e.name], "   "+e.name))
 		switch {
-		case strings.ContainsRune("AR", rune(line[1])): // git add --intent-to-add
+		case intent().MatchString(q.stored(porcelain)):
 			return "", errChanged(e.name, "")
-		case e.isSubmodule && file == answers.ShortStatus && line[1] != 'M': // which stands for another commit there
+		case e.isSubmodule && form.IsShort && line[1] != 'M': // which stands for another commit there
 			line[1] = 'm'
 		default:
 			line[1] = e.letter
@@ -124,19 +135,25 @@ func (q *question) reviseStatus(file answers.File, edits []edit) (string, error)
 	return strings.Trim(inOrder(lines)+"\n"+strings.Join(untracked, "\n"), "\n"), checkSpelling(edits)
 }
 
+// addedLine matches a comparison with a new path.
+var addedLine = lazy.Regexp(`(?m)^[ARC]`)
+
 // reviseDiff returns the lines of a comparison by their paths.
 func (q *question) reviseDiff(which answers.Diff, edits []edit) (map[string]string, error) {
 	lines := map[string]string{}
 	for line := range strings.SplitSeq(q.stored(which.Names()), "\n") {
 		if line != "" {
-			lines[unquoted(line[strings.LastIndexByte(line, '\t')+1:])] = line
+			name := unquoted(line[strings.LastIndexByte(line, '\t')+1:])
+			lines[name] = strings.TrimPrefix(lines[name]+"\n"+line, "\n") // a path in conflict has two
 		}
 	}
-	status, _ := q.statusLines(answers.Status)
+	status, _ := q.statusLines(porcelain)
+	withHead := strings.HasSuffix(string(which), "HEAD")
 	for _, e := range edits {
 		was := cmp.Or(status[e.name], "  ")
-		mayBeRenamed := e.letter == 'D' && q.stored(answers.Staged.Differs()) != ""
-		if strings.ContainsRune("AR", rune(was[1])) || which == answers.SinceHead && (was[0] != ' ' || mayBeRenamed) {
+		// Git may pair a deleted file with an added one.
+		mayBeRenamed := (e.letter == 'D' || was[1] == 'D') && addedLine().MatchString(q.stored(which.Names()))
+		if strings.ContainsRune("AR", rune(was[1])) || withHead && was[0] != ' ' || mayBeRenamed {
 			return nil, errChanged(e.name, "")
 		} else if lines[e.name] = string(e.letter) + "\t" + e.name; e.letter == ' ' {
 			delete(lines, e.name)
@@ -146,12 +163,28 @@ func (q *question) reviseDiff(which answers.Diff, edits []edit) (map[string]stri
 }
 
 func (q *question) reviseDirt(edits []edit) (string, error) {
-	status, _ := q.statusLines(answers.Status)
+	status, _ := q.statusLines(porcelain)
 	for _, e := range edits {
 		if isStaged := cmp.Or(status[e.name], " ")[0] != ' '; isStaged && e.letter != 'D' || !isStaged && e.letter != ' ' {
 			return answers.Yes, nil
 		}
 	}
-	lines, err := q.reviseDiff(answers.SinceHead, edits)
-	return yesIf(len(lines) > 0 || strings.Contains("\n"+q.stored(answers.Status), "\nMM ")), err
+	lines, err := q.reviseDiff(answers.FilesHead, edits)
+	return yesIf(len(lines) > 0), err
+}
+
+// reviseStale passes over submodules, which need no update for what their files hold.
+func (q *question) reviseStale(edits []edit) (string, error) {
+	lines := map[string]string{}
+	for line := range strings.Lines(q.stored(answers.Stale)) {
+		lines[line[:max(strings.LastIndex(line, ": needs "), 0)]] = strings.TrimSuffix(line, "\n")
+	}
+	for _, e := range edits {
+		if e.letter != ' ' && !e.isSubmodule {
+			lines[e.name] = e.name + ": needs update"
+		} else if e.letter == ' ' {
+			delete(lines, e.name)
+		}
+	}
+	return inOrder(lines), nil
 }

@@ -4,6 +4,7 @@ package standin
 // names of those settings.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,63 +13,109 @@ import (
 	"github.com/quarrylabs/quarry/internal/lazy"
 )
 
-// hasSetting reports whether the user has a setting, and the question does not replace it.
-func (q *question) hasSetting(name string) bool {
-	replaces := func(word string) bool { return strings.HasPrefix(strings.ToLower(word)+"=", name+"=") }
-	return !slices.ContainsFunc(q.settings, replaces) && slices.Contains(strings.Fields(q.get(answers.Settings)), name)
+// settingsIn returns the user's in a section, but those that the question replaces.
+func (q *question) settingsIn(section string) []string {
+	return slices.DeleteFunc(strings.Split(q.get(answers.Settings(section)), "\n"), func(name string) bool {
+		replaces := func(word string) bool { return strings.HasPrefix(strings.ToLower(word)+"=", name+"=") }
+		return name == "" || slices.ContainsFunc(q.settings, replaces)
+	})
 }
 
-// checkSettings takes those on which the answer would depend.
-func (q *question) checkSettings(names ...string) error {
-	for _, name := range names {
-		if q.hasSetting(name) {
-			return fmt.Errorf("it depends on your setting %s, which they do not get; unset that in this checkout", name)
+func (q *question) hasSetting(name string) bool {
+	section, _, _ := strings.Cut(name, ".")
+	return slices.Contains(q.settingsIn(section), name)
+}
+
+// checkSettings refuses if the user has any in some sections, but for those that are known not to matter here.
+func (q *question) checkSettings(sections string, spared ...[]string) error {
+	for section := range strings.FieldsSeq(sections) {
+		for _, name := range q.settingsIn(section) {
+			if !slices.Contains(slices.Concat(spared...), name) {
+				return errSetting(name)
+			}
 		}
 	}
 	return nil
 }
 
-// settingsOfStatus returns those that change a short status, unlike --porcelain.
-func (q *question) settingsOfStatus(a arguments, isEmpty bool) (names []string) {
-	if !a.has("--no-branch") {
-		names = append(names, "status.branch")
+func spare(isIdle bool, names ...string) []string {
+	if isIdle {
+		return names
 	}
-	if !isEmpty {
-		names = append(names, "color.ui", "color.status")
-	}
-	if !isEmpty && q.inCheckout() != "." {
-		names = append(names, "status.relativepaths")
-	}
-	return names
+	return nil
 }
+
+// when returns a section if a question reads it.
+func when(isRead bool, section string) string { return strings.Join(spare(isRead, " "+section), "") }
+
+func errSetting(name string) error {
+	return fmt.Errorf("it may depend on your setting %s, which they do not get; unset that in this checkout", name)
+}
+
+// coreOptions returns those with which the system's git does as the user's would, or refuses.
+func (q *question) coreOptions() (words []string, _ error) {
+	const quotes = "core.quotepath"
+	if q.hasSetting(quotes) {
+		words = append(words, "-c", quotes+"=false")
+	}
+	converts := q.command == "apply" || q.command == "hash-object" || q.command == "diff"
+	if converts && q.hasSetting(answers.StripsReturns) {
+		words = append(words, "-c", "core.autocrlf=input")
+	}
+	return words, q.checkSettings("core", spare(true, quotes, answers.StripsReturns),
+		spare(!converts, "core.autocrlf", "core.eol"))
+}
+
+func (q *question) checkShortStatus(a arguments, isEmpty bool) error {
+	return q.checkSettings("status"+when(!isEmpty, "color"), spare(true, untrackedMode, "color.diff"),
+		spare(a.has("--no-branch"), "status.branch"), spare(isEmpty || q.inCheckout() == ".", "status.relativepaths"))
+}
+
+// checkTagOrder takes a list of several tags. A key of their names leaves no tie for the user's key to break.
+func (q *question) checkTagOrder(a arguments) error {
+	keys := strings.Join(a.values("--sort"), " ")
+	return q.checkSettings("tag column"+when(strings.Contains(keys, "v:") || strings.Contains(keys, "version:"),
+		"versionsort"), spare(strings.HasSuffix(keys, "refname"), "tag.sort"))
+}
+
+// mappedName matches the placeholders that a mailmap governs.
+var mappedName = lazy.Regexp(`%[-+ ]?[ac][NEL]`)
 
 // styledDate matches the placeholders that log.date governs.
 var styledDate = lazy.Regexp(`%[-+ ]?[ac]d`)
 
-// heedLogSettings refuses a log that the user's settings would change, or else puts the user's dates in its format.
+// heedLogSettings refuses a log that the user's settings may change, or else puts the user's dates in its format.
 func (q *question) heedLogSettings(a arguments) error {
-	format := a.last("--format", "--pretty")
-	isOwn := strings.Contains(format, "%") || strings.Contains(format, "format:")
-	placeholders := strings.ReplaceAll(format, "%%", "")
-	var names []string
-	heed := func(matters bool, more ...string) {
-		if matters {
-			names = append(names, more...)
+	format, isOneLine := "", false
+	for _, o := range a.options { // the last counts
+		switch o.name {
+		case "--oneline":
+			format, isOneLine = "oneline", true
+		case "--format", "--pretty":
+			format = cmp.Or(o.value, "medium")
 		}
 	}
-	heed(format == "" && !a.has("--oneline", "--pretty"), "format.pretty")
-	heed(!isOwn, "log.mailmap")
-	heed(!isOwn && !a.has("--oneline", "--abbrev-commit", "--no-abbrev-commit"), "log.abbrevcommit")
-	heed(!isOwn && !a.has("--no-decorate"), "log.decorate")
-	heed((!isOwn || strings.Contains(placeholders, "%C")) && !a.has("--no-color", "--color"), "color.ui", "color.diff")
-	heed(!a.has("--encoding"), "i18n.logoutputencoding", "i18n.commitencoding")
-	heed(!a.has("--no-show-signature") && strings.Contains(q.get(answers.Commits), "\ngpgsig"), "log.showsignature")
-	showsDates := styledDate().MatchString(placeholders) ||
-		!isOwn && !slices.Contains([]string{"oneline", "short", "full", "raw"}, format) && !a.has("--oneline")
-	if showsDates && !a.has("--date") && q.hasSetting("log.date") {
-		heed(!isOwn || !q.spellDates(a, format), "log.date")
+	if a.has("--color") && a.last("--color") != "never" {
+		return unknownOption("--color")
+	} else if q.command == "rev-list" && format == "" {
+		return nil
 	}
-	return q.checkSettings(names...)
+	isOwn := strings.Contains(format, "%") || strings.Contains(format, "format:")
+	isBuiltIn := slices.Contains([]string{"", "oneline", "short", "medium", "full", "fuller", "raw", "reference"}, format)
+	placeholders := strings.ReplaceAll(format, "%%", "")
+	showsDates := styledDate().MatchString(placeholders) ||
+		!isOwn && !slices.Contains([]string{"oneline", "short", "full", "raw"}, format)
+	showsNames := mappedName().MatchString(placeholders) || !isOwn && format != "oneline"
+	showsColors := (!isOwn || strings.Contains(placeholders, "%C")) && !a.has("--no-color", "--color")
+	isLog := q.command != "rev-list"
+	return q.checkSettings(when(isLog, "log")+when(format == "", "format")+when(!isOwn && !isBuiltIn, "pretty")+
+		when(showsNames, "mailmap")+when(showsColors, "color")+when(!a.has("--encoding"), "i18n"),
+		spare(true, "color.status"), spare(isOwn || !showsNames, "log.mailmap"),
+		spare(format != "" || a.has("--no-notes"), answers.Notes), spare(isOwn || a.has("--no-decorate"), "log.decorate"),
+		spare(isOwn || isOneLine || a.has("--abbrev-commit", "--no-abbrev-commit"), "log.abbrevcommit"),
+		spare(a.has("--no-show-signature") || !strings.Contains(q.get(answers.Commits), "\ngpgsig"), "log.showsignature"),
+		spare(!showsDates || a.has("--date") || isLog && isOwn && q.hasSetting("log.date") && q.spellDates(a, format),
+			"log.date"))
 }
 
 // spellDates puts HEAD's dates, as the user's git has printed them, in place of their placeholders. It reports false

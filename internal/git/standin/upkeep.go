@@ -36,6 +36,8 @@ func (q *question) submodule() (Reply, error) {
 		return Reply{}, err
 	case len(lines) == 0 && len(paths) > 0:
 		return Reply{}, errors.New("there is no such submodule")
+	case verb == "status" && strings.Contains(strings.Join(lines, "\n"), " ("+answers.Unknown+")"):
+		return Reply{}, errors.New("git describes a submodule by a remote or another branch, whose name they do not get")
 	case verb == "status" && (q.inCheckout() == "." || len(lines) == 0):
 		return printed(lines...)
 	case verb == "status":
@@ -49,13 +51,8 @@ func (q *question) submodule() (Reply, error) {
 	return Reply{}, nil
 }
 
-// submoduleIn returns the path in a line of git submodule status: a sign, a commit, the path, and perhaps a
-// description.
 func submoduleIn(line string) string {
-	_, name, _ := strings.Cut(line[1:], " ")
-	if start := strings.LastIndex(name, " ("); start >= 0 && line[0] != '-' {
-		name = name[:start]
-	}
+	name, _ := answers.SubmoduleIn(line)
 	return name
 }
 
@@ -84,6 +81,10 @@ func (q *question) apply() (Reply, error) {
 		return Reply{}, errors.New("they get no index")
 	} else if !q.hasTop() && !q.isOutside {
 		return Reply{}, errors.New("the paths in a patch start at the top of the checkout, which they do not have")
+	} else if !q.isOutside {
+		if err := q.checkSettings("apply"); err != nil {
+			return Reply{}, err
+		}
 	}
 	return q.aboutOwnFiles()
 }

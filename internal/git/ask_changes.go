@@ -1,0 +1,120 @@
+package git
+
+// This file asks git which files have changed. Its commands differ on that, so each gets its own question.
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/git/answers"
+)
+
+// askChanges first asks the widest question. The others have no line about any other path, so they are asked only about
+// those, and not at all in a clean checkout.
+func (q *inquiry) askChanges() {
+	var tracked, untracked []string
+	var hasSubmodule, hasConflict, hasDisplaced bool
+	for _, record := range records(q.git("", "status", "--porcelain=v2", "-z", "--no-renames", "--ignore-submodules=none")) {
+		if name, isNew := strings.CutPrefix(record, "? "); isNew {
+			untracked = append(untracked, name)
+		} else if count := fieldsInStatus[record[0]]; count > 0 {
+			fields := strings.SplitN(record, " ", count)
+			tracked = append(tracked, fields[count-1])
+			hasSubmodule, hasConflict = hasSubmodule || fields[2][0] == 'S', hasConflict || fields[0] == "u"
+			info, err := os.Lstat(q.checkout.absolute(fields[count-1]))
+			hasDisplaced = hasDisplaced || err == nil && info.IsDir() && fields[2][0] != 'S'
+		}
+	}
+	q.setIf(answers.SubmodulesDirty, hasSubmodule)
+	q.setIf(answers.HasDisplaced, hasDisplaced)
+	index := ""
+	if len(tracked) > 0 {
+		scratch, err := os.MkdirTemp("", "quarry-index")
+		if err == nil {
+			defer func() { _ = os.RemoveAll(scratch) }()
+			index, err = q.copyIndex(scratch)
+		}
+		if err != nil {
+			q.fail(&UnreadableError{q.checkout.Top, err})
+			return
+		}
+	}
+	ask := func(isNeeded bool, words ...string) string {
+		if !isNeeded {
+			return ""
+		}
+		return q.gitOn(index, "", words...)
+	}
+	q.set(answers.Stale, ask(index != "", "update-index", "--refresh"))
+	q.set(answers.Unmerged, ask(hasConflict, "update-index", "-q", "--refresh"))
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() {
+		described := ask(index != "" && q.commit != "", "describe", "--always", "--exclude=*", "--dirty=+")
+		q.setIf(answers.IsDirty, strings.HasSuffix(described, "+"))
+	})
+	for _, form := range answers.Statuses {
+		names := tracked
+		if !form.HidesUntracked {
+			names = slices.Concat(tracked, untracked)
+		}
+		work.Go(func() { q.set(form.File(), ask(len(names) > 0, append(form.Command(), among(names)...)...)) })
+	}
+	for _, which := range answers.Diffs {
+		work.Go(func() {
+			words := slices.Concat(strings.Fields(string(which)), []string{"--raw", "--shortstat", "--no-color"}, among(tracked))
+			q.setDiff(which, ask(index != "" && (q.commit != "" || !slices.Contains(words, "HEAD")), words...))
+		})
+	}
+}
+
+// fieldsInStatus tells how many a changed and an unmerged path have in git status --porcelain=v2. The path is the last.
+var fieldsInStatus = map[byte]int{'1': 9, 'u': 11}
+
+// among returns the end of a command about some paths. With many, it is quicker to ask about all.
+func among(names []string) []string {
+	const most = 100
+	words := []string{"--"}
+	if len(names) <= most {
+		for _, name := range names {
+			words = append(words, ":(literal)"+name)
+		}
+	}
+	return words
+}
+
+// copyIndex returns an index that git may refresh. It keeps the time, by which git tells which entries it can trust.
+func (q *inquiry) copyIndex(dir string) (string, error) {
+	original := q.checkout.absolute(q.git("", "rev-parse", "--git-path", "index"))
+	index, err := filepath.Abs(dir + "/index")
+	info, unseen := os.Stat(original)
+	if err != nil || errors.Is(unseen, fs.ErrNotExist) { // git takes no index for an empty one
+		return index, err
+	}
+	data, err := os.ReadFile(original)
+	if err := errors.Join(unseen, err); err != nil {
+		return "", err
+	}
+	return index, errors.Join(os.WriteFile(index, data, 0o600), os.Chtimes(index, info.ModTime(), info.ModTime()))
+}
+
+// setDiff leaves out the modes and objects, which would change with each edit.
+func (q *inquiry) setDiff(which answers.Diff, printed string) {
+	var names []string
+	summary := ""
+	for line := range strings.SplitSeq(printed, "\n") {
+		if head, paths, _ := strings.Cut(line, "\t"); strings.HasPrefix(line, ":") {
+			names = append(names, head[strings.LastIndexByte(head, ' ')+1:]+"\t"+paths)
+		} else {
+			summary = line
+		}
+	}
+	q.setIf(which.Differs(), len(names) > 0)
+	q.set(which.Names(), strings.Join(names, "\n"))
+	q.set(which.Summary(), summary)
+}
