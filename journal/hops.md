@@ -36,3 +36,7 @@ A model farm with known delays tests the charges, and 200 draws of random delays
 
 Every client used to get an empty home, so a table of digests could never have helped. A Day's clients on one driver now share one. Today's table is found by the recipe's path, and each build has a new path, so this changes nothing yet.
 One trap remains: `load` renames a clone and uses it again, so its files keep their inodes. A table that goes by inodes alone would look better here than on new clones. One that goes by Git's blob ids would not.
+
+## The spread of each phase
+
+Means add up, but hide the tail. With `--spread`, `load` follows 100 builds at equal distances in the order of their added waits, the slowest among them. For each phase it sums a build's chain, and gives the half, the 90% and the last, with the step and builder that had most of the last. Slack is not taken off, so a paced step shows as a long queue. `machine.sh report` has the other half of such a table: each machine's time in programs, in the kernel, stolen and idle, how often a task waited for a processor or a disk, and its bytes.

@@ -35,6 +35,9 @@ type options struct {
 	profilesDir          string
 	timeout, retention   time.Duration
 	explainFor           time.Duration
+	// spread is off, since it lists 100 more builds. Turn it on for a table of where time goes:
+	// see journal/hops.md.
+	spread bool
 }
 
 // shape holds the flags that differ between workloads. One whose default is zero has no such flag.

@@ -43,7 +43,10 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 		return err
 	}
 	m.printMeans("slowest builds", accounts[:slow])
-	return m.printPhases(ctx, accounts[:slow])
+	if err := m.printPhases(ctx, accounts[:slow]); err != nil || !m.spread {
+		return err
+	}
+	return m.printSpread(ctx, jobs)
 }
 
 func (m *monorepo) printChain(label string, a *account) {

@@ -7,7 +7,7 @@
 #   load WORKLOAD...  on the drivers, run a workload together
 #   restart           start this machine's builders again with their data, for other SETTINGS, SLOW or FAILING
 #   replace SIGNAL    send this machine's builders KILL, or TERM and 30 s later KILL, and start cold ones; only once
-#   report FROM TO    say how busy this machine was between two Unix times, and copy that time's profiles to $RESULTS
+#   report FROM TO    say what this machine did and waited for between two Unix times, and copy that time's profiles to $RESULTS
 #   stop              end what start began, and delete its data
 #
 # MACHINES is a file with a line "HOST ROLE [ZONE]" for each machine, and HOST is this one. The roles are scheduler,
@@ -80,13 +80,22 @@ start_builders() {
 	done
 }
 
-# Each line has the time, the processors' busy, idle and stolen ticks, and the disks' writes and sectors.
+# Each line has the time, and then totals: the processors' ticks in programs, in the kernel, idle, idle for a disk, and
+# stolen; the disks' writes and sectors, and the milliseconds for which the busiest was at work; the bytes received and
+# sent; and the microseconds in which some task waited for a processor, and for a disk, which not every kernel counts.
 record_meters() {
+	local pressures=()
+	! cat /proc/pressure/{cpu,io} >/dev/null 2>&1 || pressures=(/proc/pressure/{cpu,io})
 	while sleep 2; do
 		awk -v now="$EPOCHSECONDS" '
-			$1 == "cpu" { cpu = $2 + $3 + $4 + $7 + $8 " " $5 + $6 " " $9 }
-			FILENAME ~ /diskstats/ && $3 ~ /^(vd[a-z]|sd[a-z]|nvme[0-9]+n1)$/ { writes += $8; sectors += $10 }
-			END { printf "%s %s %.0f %.0f\n", now, cpu, writes, sectors }' /proc/stat /proc/diskstats
+			$1 == "cpu" { cpu = sprintf("%.0f %.0f %.0f %.0f %.0f", $2 + $3, $4 + $7 + $8, $5, $6, $9) }
+			FILENAME ~ /diskstats/ && $3 ~ /^(vd[a-z]|sd[a-z]|nvme[0-9]+n1)$/ { writes += $8; sectors += $10; if ($13 > busy) busy = $13 }
+			FILENAME ~ /net/ && sub(/:/, " ") && $1 != "lo" { received += $2; sent += $10 }
+			$1 == "some" { waited[FILENAME] = substr($5, 7) }
+			END {
+				printf "%s %s %.0f %.0f %.0f %.0f %.0f %.0f %.0f\n", now, cpu, writes, sectors, busy, received, sent,
+					waited["/proc/pressure/cpu"], waited["/proc/pressure/io"]
+			}' /proc/stat /proc/diskstats /proc/net/dev "${pressures[@]}"
 	done
 }
 
@@ -167,13 +176,18 @@ report)
 	awk -v from="${2:?}" -v to="${3:?}" -v who="$role" '
 		$1 >= from && $1 <= to {
 			for (i = 1; i <= NF; i++) { if (!seen) first[i] = $i; grown[i] = $i - first[i]; step[i] = $i - last[i]; last[i] = $i }
-			if (seen++ && (share = 1 - step[3] / (step[2] + step[3] + step[4])) > peak) peak = share
+			if (seen++ && (share = 1 - (step[4] + step[5]) / (step[2] + step[3] + step[4] + step[5] + step[6])) > peak) peak = share
 		}
 		END {
 			if (seen < 2) exit
-			ticks = (grown[2] + grown[3] + grown[4]) / 100
-			printf "%s: %.0f%% busy, %.0f%% stolen, %.0f%% for both at the peak; a second: %.0f writes of %.0f MiB\n",
-				who, grown[2] / ticks, grown[4] / ticks, 100 * peak, grown[5] / grown[1], grown[6] / 2048 / grown[1]
+			ticks = (grown[2] + grown[3] + grown[4] + grown[5] + grown[6]) / 100
+			printf "%s: %.0f%% in programs, %.0f%% in the kernel, %.0f%% stolen, %.0f%% for all three at the peak; ",
+				who, grown[2] / ticks, grown[3] / ticks, grown[6] / ticks, 100 * peak
+			printf "%.0f%% idle for a disk, %.0f%% idle otherwise; ", grown[5] / ticks, grown[4] / ticks
+			printf "some task waited for a processor %.0f%% of the time, and for a disk %.0f%%; the disk was at work %.0f%%; ",
+				grown[12] / grown[1] / 1e4, grown[13] / grown[1] / 1e4, grown[9] / grown[1] / 10
+			printf "a second: %.0f writes of %.0f MiB, %.0f Mbit received, %.0f Mbit sent\n",
+				grown[7] / grown[1], grown[8] / 2048 / grown[1], grown[10] / 125000 / grown[1], grown[11] / 125000 / grown[1]
 		}' "$STATE/meters.log"
 	for file in "$STATE"/*.pprof "$STATE"/*.metrics; do
 		name=${file##*/}

@@ -160,6 +160,7 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.StringVar(&o.profilesDir, "profiles", "", "write a CPU profile of each scheduler to this directory")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
 	flags.DurationVar(&o.explainFor, "explain-for", 30*time.Second, "how long to list builds, to see where time went")
+	flags.BoolVar(&o.spread, "spread", false, "also list 100 builds, for the half, 90% and last of each phase")
 	flags.DurationVar(&o.retention, "retention", 0, "the cluster's retention time, if it is to be short")
 	for _, w := range workloads {
 		root.AddCommand(newWorkloadCommand(w, &o))

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -42,38 +43,60 @@ func phasesOf(h hop, previous string, build *wire.BuildTimeline) (phases [len(ho
 	return phases, true
 }
 
-// printPhases gives the mean phases of each kind of hop in some accounts.
-func (m *monorepo) printPhases(ctx context.Context, accounts []*account) error {
+// A timelines lists each build's timeline once, until its time is up.
+type timelines struct {
+	list  func(id string) (*wire.BuildTimeline, error)
+	known map[string]*wire.BuildTimeline
+}
+
+func (m *monorepo) openTimelines(ctx context.Context) (_ *timelines, closeAll func(), _ error) {
 	config, err := cluster.LoadClientConfig(m.farm.config)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	farm, err := client.Connect(config)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	defer farm.Close()
 	ctx, cancel := context.WithTimeout(ctx, m.explainFor)
-	defer cancel()
-	timelines := map[string]*wire.BuildTimeline{}
-	var verbs []plan.Verb
-	byVerb := map[plan.Verb][][len(hopPhases)]time.Duration{}
-	for _, a := range accounts {
+	list := func(id string) (*wire.BuildTimeline, error) { return farm.Timeline(ctx, id) }
+	return &timelines{list, map[string]*wire.BuildTimeline{}}, func() { cancel(); farm.Close() }, nil
+}
+
+// phases yields the hops of an account, which may be nil, whose timings are known.
+func (t *timelines) phases(a *account) iter.Seq2[hop, [len(hopPhases)]time.Duration] {
+	return func(yield func(hop, [len(hopPhases)]time.Duration) bool) {
 		if a == nil {
-			continue
+			return
 		}
 		previous := ""
 		for _, h := range a.hops {
-			if _, asked := timelines[h.For]; !asked {
-				timelines[h.For], _ = farm.Timeline(ctx, h.For) // its hops are then left out of the counts
+			if _, asked := t.known[h.For]; !asked {
+				t.known[h.For], _ = t.list(h.For) // its hops are then left out of the counts
 			}
-			if phases, known := phasesOf(h, previous, timelines[h.For]); known {
-				if byVerb[h.Verb] == nil {
-					verbs = append(verbs, h.Verb)
-				}
-				byVerb[h.Verb] = append(byVerb[h.Verb], phases)
+			if phases, known := phasesOf(h, previous, t.known[h.For]); known && !yield(h, phases) {
+				return
 			}
 			previous = h.Name
+		}
+	}
+}
+
+// printPhases gives the mean phases of each kind of hop in some accounts.
+func (m *monorepo) printPhases(ctx context.Context, accounts []*account) error {
+	timelines, closeAll, err := m.openTimelines(ctx)
+	if err != nil {
+		return err
+	}
+	defer closeAll()
+	var verbs []plan.Verb
+	byVerb := map[plan.Verb][][len(hopPhases)]time.Duration{}
+	for _, a := range accounts {
+		for h, phases := range timelines.phases(a) {
+			if byVerb[h.Verb] == nil {
+				verbs = append(verbs, h.Verb)
+			}
+			byVerb[h.Verb] = append(byVerb[h.Verb], phases)
 		}
 	}
 	var text strings.Builder
