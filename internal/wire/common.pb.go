@@ -1365,7 +1365,8 @@ type Build struct {
 	AllStamped      bool              `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in the Calendar at its acceptance. It still retains the blobs of backdated entries
 	Again           uint64            `protobuf:"fixed64,26,opt,name=again,proto3" json:"again,omitempty"`                                  // as in SubmitRequest
 	Source          *BuildSource      `protobuf:"bytes,28,opt,name=source,proto3" json:"source,omitempty"`
-	Key             string            `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"` // the id of its key, if it took the place of a failed build of that key
+	Key             string            `protobuf:"bytes,27,opt,name=key,proto3" json:"key,omitempty"`                                          // the id of its key, if it took the place of a failed build of that key
+	PlaceInGroup    uint64            `protobuf:"varint,29,opt,name=place_in_group,json=placeInGroup,proto3" json:"place_in_group,omitempty"` // as in BuildAccepted
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1589,6 +1590,13 @@ func (x *Build) GetKey() string {
 	return ""
 }
 
+func (x *Build) GetPlaceInGroup() uint64 {
+	if x != nil {
+		return x.PlaceInGroup
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1710,7 +1718,7 @@ const file_common_proto_rawDesc = "" +
 	"\astoring\x18\xc8\x01 \x01(\x03B\x04\x80\xb5\x18\tR\astoringJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xf3\a\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\x99\b\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1741,7 +1749,8 @@ const file_common_proto_rawDesc = "" +
 	"allStamped\x12\x14\n" +
 	"\x05again\x18\x1a \x01(\x06R\x05again\x12.\n" +
 	"\x06source\x18\x1c \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\x12\x10\n" +
-	"\x03key\x18\x1b \x01(\tR\x03key*Q\n" +
+	"\x03key\x18\x1b \x01(\tR\x03key\x12$\n" +
+	"\x0eplace_in_group\x18\x1d \x01(\x04R\fplaceInGroup*Q\n" +
 	"\bPriority\x12\x13\n" +
 	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x1b\n" +

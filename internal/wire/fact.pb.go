@@ -759,17 +759,19 @@ func (x *FactPart) GetLast() bool {
 }
 
 type BuildAccepted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Request       *BuildRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
-	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
-	KeptFor       int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
-	Source        *BuildSource           `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`
-	Again         uint64                 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"` // as in SubmitRequest. The id is then the key's, and the build may get another
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Request    *BuildRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Receipts   []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Time       int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Labels     []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
+	Images     []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
+	RecipeFile uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
+	KeptFor    int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
+	Source     *BuildSource           `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`
+	Again      uint64                 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"` // as in SubmitRequest. The id is then the key's, and the build may get another
+	// The accepted_index that counts for it in its group, in place of its own; or 0. See SubmitRequest.follows.
+	PlaceInGroup  uint64 `protobuf:"varint,24,opt,name=place_in_group,json=placeInGroup,proto3" json:"place_in_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,13 @@ func (x *BuildAccepted) GetSource() *BuildSource {
 func (x *BuildAccepted) GetAgain() uint64 {
 	if x != nil {
 		return x.Again
+	}
+	return 0
+}
+
+func (x *BuildAccepted) GetPlaceInGroup() uint64 {
+	if x != nil {
+		return x.PlaceInGroup
 	}
 	return 0
 }
@@ -2224,7 +2233,7 @@ const file_fact_proto_rawDesc = "" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x83\x03\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xaf\x03\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
@@ -2239,7 +2248,8 @@ const file_fact_proto_rawDesc = "" +
 	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceB\x04\x80\xb5\x18\n" +
 	"R\x06source\x12\x1a\n" +
 	"\x05again\x18\x16 \x01(\x06B\x04\x80\xb5\x18\n" +
-	"R\x05againJ\x04\b\x15\x10\x16\"u\n" +
+	"R\x05again\x12*\n" +
+	"\x0eplace_in_group\x18\x18 \x01(\x04B\x04\x80\xb5\x18\vR\fplaceInGroupJ\x04\b\x15\x10\x16\"u\n" +
 	"\fFailuresTold\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
 	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x1f\n" +

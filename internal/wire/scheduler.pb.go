@@ -190,7 +190,8 @@ type SubmitRequest struct {
 	Retain int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
 	// If not 0, a key whose build has failed starts a new one. It is random, and the same when the call is repeated.
 	Again         uint64       `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`
-	Source        *BuildSource `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"` // a repeated key gives the build with the one that it had
+	Source        *BuildSource `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`   // a repeated key gives the build with the one that it had
+	Follows       string       `protobuf:"bytes,24,opt,name=follows,proto3" json:"follows,omitempty"` // an earlier build of the same command, whose place in the order of the group this one takes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +294,13 @@ func (x *SubmitRequest) GetSource() *BuildSource {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
 }
 
 type BackdateResponse struct {
@@ -1554,7 +1562,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe9\x02\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
@@ -1566,7 +1574,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\x12\x16\n" +
 	"\x06retain\x18\x14 \x01(\x03R\x06retain\x12\x14\n" +
 	"\x05again\x18\x16 \x01(\x06R\x05again\x12.\n" +
-	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\"*\n" +
+	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\x12\x18\n" +
+	"\afollows\x18\x18 \x01(\tR\afollows\"*\n" +
 	"\x10BackdateResponse\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\rR\x06period\"\xb4\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
