@@ -33,7 +33,7 @@ The options are in `.quarry/settings.json`, apart from the state, since they can
 - **A refusal first recorded nothing.** The user's answer to it, such as `cmake -DSAFE:STRING=OFF`, was then refused again, for the same edit. It now counts as a check. A flag keeps the next build from passing merely because nothing more has changed.
 - **`meson.lock` was taken for a file of the first run.** Each run writes it, so the native file's change seemed to come before. Its birth counts now.
 - **Flags were first recorded as `-D`.** That hides a later change of a toolchain's `_INIT` flags. A variable is tried first.
-- **A replay after every edit** is what the rule asks of a project that calls `git describe --dirty`. Google's benchmark took 12 s for that on a busy machine. Now only the first edit of each file has a replay. If that shows no difference, further ones get a regeneration, as in 0.9. A tester showed that one edit proves nothing of a cached size, so under CMake this holds only where git asks and the project does not.
+- **A replay after every edit** is what the rule asks of a project that calls `git describe --dirty`. Google's benchmark took 12 s for that on a busy machine. Now only the first edit of each file has a replay. If that shows no difference, further ones get a regeneration, as in 0.9. A tester showed that one edit proves nothing of a cached size, so under CMake this holds only where git asks and the project does not. Another showed that it [does not hold there either](bugs/edits-called-harmless.md), and it was deleted.
 - **The replay started in the build directory.** libgit2 asks git with no working directory, so a first run from the sources has a commit and a regeneration none. The first check now tries both, and records the nearer.
 - **"Nothing has changed, so it was the user"** overlooked CMake's second run, which may force a value or add to it. The tester found that. The replay is now run a second time before anything is recorded. If several commands were seen, nothing is recorded that they did not give. [Three more kinds](bugs/values-that-pass-for-choices.md) were mended later.
 - **Meson refuses its own record** once the project removes an option that the user gave, even in `setup --wipe`. The replay now goes without that option.

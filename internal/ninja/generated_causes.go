@@ -1,8 +1,9 @@
 package ninja
 
 // A value that no replay gets, while no source is seen to have changed, is most likely the user's. This file finds the
-// three other things that can have caused it in CMake's cache: the clock, an earlier run with other options, and a file
-// that has gone from a directory whose entries always come and go. See journal/bugs/values-that-pass-for-choices.md.
+// other things that can have caused it in CMake's cache: the clock, an earlier run with other options, a file's status,
+// and a file that has gone from a directory whose entries always come and go.
+// See journal/bugs/values-that-pass-for-choices.md.
 
 import (
 	"context"
@@ -29,13 +30,6 @@ var toolsOwn = lazy.Regexp(`/(HEAD|\.git|\.cmake|\.config|\.cache|\.ccache)$`)
 // words matches all that can differ between two times in one format.
 var words = lazy.Regexp(`[[:alnum:] ]+`)
 
-// without returns all options but one.
-func without(options replay.Options, name string) replay.Options {
-	options = maps.Clone(options)
-	delete(options, name)
-	return options
-}
-
 // vet takes the options that have been chosen in addition to the known ones. It drops those whose values the project can
 // have left, and gives a Default to those that can be a time.
 func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay.Options {
@@ -43,16 +37,20 @@ func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay
 		return chosen
 	}
 	vetted := maps.Clone(chosen)
-	changedOnce, ranOnce := s.generator.SinceCheck(s.runner.Dir, s.ended)
+	changed, changedOnce, ranOnce := s.generator.SinceCheck(s.runner.Dir, s.ended)
 	scripts := sync.OnceValue(func() replay.Scripts {
-		return replay.ReadScripts(s.have, slices.Collect(maps.Keys(s.replay(ctx, chosen).seen.Files)))
+		read := slices.Collect(maps.Keys(s.replay(ctx, chosen).seen.Files))
+		for _, name := range s.generatorInputs() { // the manifest lists the scripts of the last run
+			read = append(read, s.pathOf(name))
+		}
+		return replay.ReadScripts(s.have, read, ranOnce)
 	})
 	for _, name := range slices.Sorted(maps.Keys(chosen)) {
 		option, value := chosen[name], s.have[name].Value
 		if option == known[name] {
 			continue
 		}
-		bare := s.replay(ctx, without(chosen, name))
+		bare := s.replay(ctx, chosen.Without(name))
 		usual, reached := s.settingsOf(bare)[name]
 		gone := s.mayHaveGone(bare, value, scripts)
 		script := slices.IndexFunc(gone, replay.IsScript)
@@ -65,6 +63,8 @@ func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay
 			s.otherCause = gone[script] + " may have been removed"
 		case len(gone) > 0 && scripts().MayGive(name, value):
 			s.otherCause = gone[0] + " may have been there, or held other files"
+		case len(s.changesSince(changed)) > 0 && scripts().MayGive(name, value):
+			s.otherCause = s.describeChanges(s.changesSince(changed))
 		default:
 			option.Default = s.defaultWithATime(ctx, chosen, name, usual)
 			vetted[name] = option
@@ -94,7 +94,7 @@ func (s *settling) defaultWithATime(ctx context.Context, options replay.Options,
 
 // timelessDefault returns the value that a setting gets without its option while the clock stands, and that replay.
 func (s *settling) timelessDefault(ctx context.Context, options replay.Options, name string) (string, *configuration) {
-	made := s.run(ctx, stoppedClock+s.generator.Command(without(options, name)))
+	made := s.run(ctx, stoppedClock+s.generator.Command(options.Without(name)))
 	return s.settingsOf(made)[name].Value, made
 }
 

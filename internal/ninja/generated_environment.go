@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -132,14 +131,9 @@ var askingCommand = lazy.Regexp(
 
 // ignoresVariables reports whether the generator is CMake, on a project that has no way to ask for one.
 func (c *comparison) ignoresVariables() bool {
-	return c.exists(cmakeCache) && !c.projectHas(c.try.record, askingCommand())
-}
-
-// projectHas searches the project's files that the generator has read.
-func (b *build) projectHas(r *state.Record, pattern *regexp.Regexp) bool {
-	return slices.ContainsFunc(r.Found, func(look state.Look) bool {
-		return look.Sight == disk.Content && !b.isSurroundings(look.File) &&
-			pattern.MatchString(readText(b.files.Path(look.File)))
+	return c.exists(cmakeCache) && !slices.ContainsFunc(c.try.record.Found, func(look state.Look) bool {
+		return look.Sight == disk.Content && !c.isSurroundings(look.File) &&
+			askingCommand().MatchString(readText(c.files.Path(look.File)))
 	})
 }
 

@@ -35,8 +35,8 @@ type change struct {
 	file disk.ID
 	// sure says that a source has other bytes, or has come or gone. Any other change may well make no difference.
 	sure bool
-	// slight says that it gives the generator no other settings, as a new size does not, or git's housekeeping.
-	slight bool
+	// indirect says that it can only reach a setting that the project computes, as a new size or git's index can.
+	indirect bool
 }
 
 // concernsGenerator reports whether a file would be there for the generator of a fresh build directory, or else is one
@@ -176,17 +176,17 @@ func (b *build) isUsersFile(id disk.ID) bool {
 	return !b.isSurroundings(id) && !editorsFile().MatchString(b.files.Name(id))
 }
 
-// changesSinceCheck returns what may have given the generator other settings than a replay gets, since the last check
-// or its first run.
-func (c *comparison) changesSinceCheck(made *configuration) []change {
-	looks := new(state.Record)
-	c.recordGeneratorLooks(looks, made)
-	own := map[disk.ID]bool{}
-	for id := range made.staged {
-		own[id], own[c.files.Parent(id)] = true, true
+// changesSince returns what has changed after a time, of all that any replay so far has looked at.
+func (s *settling) changesSince(since int64) []change {
+	looks, own := new(state.Record), map[disk.ID]bool{}
+	for _, made := range s.replays {
+		s.recordGeneratorLooks(looks, made)
+		for id := range made.staged {
+			own[id], own[s.build.files.Parent(id)] = true, true
+		}
 	}
-	return slices.DeleteFunc(c.changesAfter(looks, c.lastCheck()), func(touched change) bool {
-		return touched.slight || own[touched.file] && c.files.Stat(touched.file).Changed <= c.ended
+	return slices.DeleteFunc(s.changesAfter(looks, since), func(touched change) bool {
+		return own[touched.file] && s.build.files.Stat(touched.file).Changed <= s.ended
 	})
 }
 
@@ -209,7 +209,7 @@ func (b *build) changesAfter(r *state.Record, since int64) (changes []change) {
 			continue
 		}
 		isGits := layout.IsGits(b.files.Path(id))
-		c := change{file: id, slight: isGits && (look.Sight != disk.Content || b.files.Name(id) == "index") ||
+		c := change{file: id, indirect: isGits && (look.Sight != disk.Content || b.files.Name(id) == "index") ||
 			b.files.Path(id) == "/etc/ld.so.cache"} // the libraries have looks of their own
 		switch look.Sight {
 		case disk.Content: // another mode or owner changes neither its time nor its directory's
@@ -225,7 +225,7 @@ func (b *build) changesAfter(r *state.Record, since int64) (changes []change) {
 				continue
 			}
 		default:
-			if c.slight = true; stat.IsDir() {
+			if c.indirect = true; stat.IsDir() {
 				continue
 			}
 		}
@@ -238,7 +238,7 @@ func (b *build) changesAfter(r *state.Record, since int64) (changes []change) {
 			!askedUnbidden().MatchString(b.files.Path(id)) && !b.isOutside(dir) {
 			if dirs[dir] = true; !b.isChangedByABuild(dir) {
 				// Meson takes no compiler or flag from a file that may be missing, and records all other options itself.
-				changes = append(changes, change{file: dir, slight: b.exists("meson-private")})
+				changes = append(changes, change{file: dir, indirect: b.exists("meson-private")})
 			}
 		}
 	}

@@ -8,20 +8,14 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/quarrylabs/quarry/internal/lazy"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/step"
 )
-
-// statusCommand matches the ways in which CMake itself asks for the size or the time of a file.
-var statusCommand = lazy.Regexp(`(?i)file\s*\(\s*(SIZE|TIMESTAMP)|IS_NEWER_THAN`)
 
 // A settling is the comparison of the user's settings with those of replays in one environment.
 type settling struct {
@@ -40,52 +34,6 @@ type settling struct {
 	trusted []string // the settings that the user is known to have caused
 	// otherCause says what else can have caused a setting, although no source is seen to have changed.
 	otherCause string
-}
-
-// minorChanges returns the changed files, if they are only sources with another size or time, and editors' files.
-func (c *comparison) minorChanges() (names []string) {
-	for _, change := range c.changes {
-		name := c.files.Path(change.file)
-		if !c.current || change.sure || !c.files.Within(change.file, c.checkout) || layout.IsGits(name) {
-			return nil
-		}
-		names = append(names, name)
-	}
-	return names
-}
-
-// holdsAfterMinorChanges spares a replay for each further edit of a source, in a project that asks git whether it is
-// dirty. The first edit has shown that no setting depends on that, so a quick run with the settings will do. It will
-// not if CMake may have kept a size, of which one edit proves nothing.
-func (c *comparison) holdsAfterMinorChanges(ctx context.Context) bool {
-	names := c.minorChanges()
-	isUntried := func(name string) bool { return !slices.Contains(c.known.Harmless, name) }
-	if names == nil || slices.ContainsFunc(names, isUntried) || !c.stillHolds() ||
-		c.projectHas(c.old, statusCommand()) {
-		return false
-	}
-	c.explain(c.task, "is tried with its settings, to learn whether it matters that "+c.describeChanges(c.changes))
-	looks := slices.Clone(c.old.Found)
-	for _, change := range c.changes {
-		isKnown := false
-		for i, look := range looks {
-			if look.File == change.file && look.Sight != disk.Listed {
-				looks[i], isKnown = c.lookAt(look.File, look.Sight), true
-			}
-		}
-		if !isKnown {
-			looks = append(looks, c.lookAt(change.file, disk.Kind))
-		}
-	}
-	made := c.tryRegeneration(ctx, c.environments()[0])
-	isGit := func(program string) bool { return path.Base(program) == "git" }
-	isSource := func(name string) bool { return !editorsFile().MatchString(path.Base(name)) }
-	if !made.isWhole() || c.differing(made, nil, c.filesOf(made)) != nil ||
-		!c.generator.Opaque && !slices.ContainsFunc(made.seen.Programs, isGit) && slices.ContainsFunc(names, isSource) {
-		return false
-	}
-	c.old.Found, c.state.Changed = looks, true
-	return true
 }
 
 // tryReplays sets c.try, or fails the build. It leaves it to its caller to ask ctx.
@@ -159,40 +107,77 @@ func (s *settling) originOf(name string) replay.Origin {
 		return replay.Unexplained
 	case !s.isNew(name):
 		return s.known.Entries[name].Origin
-	case s.othersRan && !slices.Contains(s.drifted, name):
+	case s.othersRan && !slices.Contains(s.drifted, name), s.known.Entries[name].HasValue(s.have[name].Value):
 		return replay.Unknown
 	}
 	return replay.Regenerated
 }
 
-// findOptions takes what somebody else's run has set for the user's choice, if no source can have caused it.
+// findOptions takes what somebody else's run has done for the user's choice, if no source can have caused it.
 func (s *settling) findOptions(ctx context.Context) {
-	options := maps.Clone(s.known.Options)
-	maps.DeleteFunc(options, func(name string, _ replay.Option) bool { // as after cmake -U
-		_, was := s.known.Entries[name]
-		_, is := s.have[name]
-		return was && !is
-	})
-	for name, setting := range s.have {
-		if setting.Kind == replay.Given {
-			options = s.with(options, name)
-		}
-	}
+	options := s.withUntyped(ctx, maps.Clone(s.known.Options))
 	if s.known.Checked == 0 && s.generator.Sources != "" {
 		if before := s.distance(ctx, options); before > 0 && s.distance(ctx, options.From(s.generator.Sources)) < before {
 			options = options.From(s.generator.Sources)
 		}
+		// What a run in the other directory looks at is of no account.
+		s.replays = map[string]*configuration{s.generator.Command(options): s.replay(ctx, options)}
 	}
 	s.dropOutdated(ctx, options)
-	s.changes = s.changesSinceCheck(s.replay(ctx, options))
-	s.findTrusted(ctx, options)
-	chosen := s.choose(ctx, options, s.trusted)
-	if !s.replay(ctx, options).isWhole() && s.replay(ctx, chosen).isWhole() { // only now are all its looks known
-		if s.changes = s.changesSinceCheck(s.replay(ctx, chosen)); len(s.changes) > 0 && !s.build.options.KeepSettings {
-			chosen, s.trusted = options, nil
-		}
+	s.replay(ctx, options)
+	s.findChanges()
+	left := s.withoutDropped(ctx, options)
+	s.findTrusted(ctx, left)
+	chosen := s.vet(ctx, left, s.choose(ctx, left, s.trusted))
+	// An option can have other files read, and giving a value can spare the file that it came from.
+	if s.findChanges(); len(s.changes) > 0 && !s.build.options.KeepSettings {
+		chosen, s.trusted, s.drifted = options, nil, nil
 	}
-	s.use(ctx, s.vet(ctx, options, chosen))
+	s.use(ctx, chosen)
+}
+
+func (s *settling) findChanges() {
+	s.changes = slices.DeleteFunc(s.changesSince(s.lastCheck()), func(c change) bool { return c.indirect })
+}
+
+// withUntyped adds the new entries that only an unseen -D can have made, since no declaration has given them a type.
+// A preset or a script can make such entries too, and then the replay has them.
+func (s *settling) withUntyped(ctx context.Context, options replay.Options) replay.Options {
+	return s.with(options, slices.DeleteFunc(slices.Collect(maps.Keys(s.have)), func(name string) bool {
+		if s.have[name].Kind != replay.Given || !s.isNew(name) || s.known.Seen {
+			return true
+		}
+		made, is := s.settingsOf(s.replay(ctx, options))[name]
+		return is && made.Kind == replay.Given && options[name] == replay.Option{}
+	})...)
+}
+
+// lost returns the options that give a replay a value which the user's directory lacks.
+func (s *settling) lost(options replay.Options, fresh replay.Settings) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(options)), func(name string) bool {
+		_, gives := fresh[name]
+		_, has := s.have[name]
+		return !gives || has && s.have.Agree(fresh, name)
+	})
+}
+
+// withoutDropped forgets the options that the user has removed, as with cmake -U. After a refusal that may leave the
+// cache as it was, if the setting had its default already.
+func (s *settling) withoutDropped(ctx context.Context, options replay.Options) replay.Options {
+	keeps := s.build.options.KeepSettings
+	if !keeps && (!s.othersRan || len(s.changes) > 0) {
+		return options
+	}
+	lost := slices.DeleteFunc(s.lost(options, s.settingsOf(s.replay(ctx, options))), func(name string) bool {
+		_, had := s.known.Entries[name]
+		_, has := s.have[name]
+		return !keeps && !s.known.Refused && (has || !had)
+	})
+	fresh := s.settingsOf(s.replay(ctx, options.Without(lost...)))
+	return options.Without(slices.DeleteFunc(lost, func(name string) bool {
+		_, has := s.have[name]
+		return has && !s.have.Agree(fresh, name)
+	})...)
 }
 
 // findTrusted passes over what the project changes in each run. If Quarry has seen several commands, it also passes over
@@ -235,12 +220,16 @@ func (s *settling) choose(ctx context.Context, known replay.Options, candidates 
 	})
 }
 
-// with returns the options and some more, which give settings the user's values.
+// with returns the options, changed so that some settings have the user's values, or none if the user's have none.
 func (s *settling) with(options replay.Options, names ...string) replay.Options {
 	options = maps.Clone(options)
 	for _, name := range names {
-		ways := s.generator.Ways(name, s.have, nil)
-		options[name] = ways[len(ways)-1]
+		if _, has := s.have[name]; has {
+			ways := s.generator.Ways(name, s.have, nil)
+			options[name] = ways[len(ways)-1]
+		} else {
+			delete(options, name)
+		}
 	}
 	return options
 }
@@ -280,11 +269,17 @@ func (s *settling) isUsersWork() bool {
 
 // explainFiles finds out whether settings are why the replay makes other files. Any other cause is left to compare.
 func (s *settling) explainFiles(ctx context.Context) {
-	var doubtful, unknown, old []string
+	var unknown, old, hidden []string
+	doubtful := slices.DeleteFunc(s.lost(s.options, s.fresh), func(name string) bool {
+		return s.have[name] != replay.Setting{} // the others follow
+	})
 	for _, name := range s.have.Differing(s.fresh) {
 		_, reached := s.fresh[name]
 		switch origin, isAnswer := s.originOf(name), s.have[name].Kind == replay.Answer; {
 		case isAnswer && !reached && !s.generator.Opaque:
+			if origin == replay.Unknown || origin == replay.Unexplained {
+				hidden = append(hidden, name)
+			}
 		case origin == replay.Regenerated || origin == replay.Replayed && (isAnswer || s.generator.Opaque):
 			old = append(old, name)
 		case origin == replay.Unexplained || isAnswer:
@@ -295,7 +290,7 @@ func (s *settling) explainFiles(ctx context.Context) {
 	}
 	if name := s.findMoved(s.env); name != "" && s.files != nil {
 		s.refuseAsStale(fmt.Sprintf("%s has answers from a directory in your earlier %s, which is gone. To drop them, %s.",
-			s.pathOf(s.generator.Cache), name, s.generator.Advice(nil, nil)))
+			s.pathOf(s.generator.Cache), name, s.generator.Advice(nil, nil, nil)))
 		return
 	}
 	// If they make no difference, they stay in the cache, and in doubt.
@@ -303,6 +298,12 @@ func (s *settling) explainFiles(ctx context.Context) {
 	if !s.mended.isWhole() || s.mended != s.made && !s.makeTheSame(s.made, s.mended) {
 		s.refuseSettings(doubtful, "")
 		return
+	}
+	if s.files != nil && hidden != nil { // they may be the user's, as a dependent option is while it is not offered
+		if s.mended = s.replay(ctx, s.with(s.options, slices.Concat(doubtful, hidden)...)); !s.mended.isWhole() ||
+			!s.makeTheSame(s.made, s.mended) {
+			unknown = append(unknown, hidden...)
+		}
 	}
 	isUnknown := unknown != nil || s.known.Failed != 0 || s.generator.Opaque && !s.known.Matched
 	if s.files == nil || s.current && !isUnknown {
@@ -385,6 +386,9 @@ func (s *settling) refuseSettings(names []string, more string) {
 				values.WriteString(", also above its declaration")
 			} else if slices.Contains(reached, name) {
 				fmt.Fprintf(&values, ", and would be '%s'", fresh)
+				if s.options[name] != (replay.Option{}) {
+					values.WriteString(" by your earlier option")
+				}
 			}
 		}
 	}
@@ -396,7 +400,7 @@ func (s *settling) refuseSettings(names []string, more string) {
 	}
 	s.refuseAsStale(fmt.Sprintf("%s has other settings%s than a fresh build directory would get. "+
 		"%s cannot tell whether you chose them. To keep them, build with --keep-settings. To drop them, %s.%s%s",
-		s.pathOf(s.generator.Cache), forSome(names), why, s.generator.Advice(s.have, names), &values, more))
+		s.pathOf(s.generator.Cache), forSome(names), why, s.generator.Advice(s.have, s.options, names), &values, more))
 }
 
 func (c *comparison) refuseAsStale(cause string) {
@@ -417,11 +421,6 @@ func (s *settling) save(have replay.Settings) error {
 			entry.Origin = replay.Unknown
 		}
 		next.Entries[name] = entry
-	}
-	if names := s.minorChanges(); names != nil && s.isMatch() {
-		next.Harmless = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Harmless, names))))
-	} else {
-		next.Harmless = nil
 	}
 	if next.Refused = len(s.failures) > 0; next.Refused {
 		next.Failed = s.known.Failed

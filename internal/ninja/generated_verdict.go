@@ -93,7 +93,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	}
 	defer b.closeConfigurations()
 	if c.current {
-		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && c.stillHolds() || c.holdsAfterMinorChanges(ctx) {
+		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && c.stillHolds() {
 			return false, c.noteCheck()
 		}
 	}
@@ -171,9 +171,9 @@ func (c *comparison) stillHolds() bool {
 }
 
 // noteCheck records that no change so far has reached the settings, so that none is in the way of a new option.
+// That option may have files read of which the record knows nothing.
 func (c *comparison) noteCheck() error {
-	if c.generator == nil ||
-		!slices.ContainsFunc(c.changesAfter(c.old, c.known.Checked), func(c change) bool { return !c.slight }) {
+	if c.generator == nil {
 		return nil
 	}
 	c.known.Checked = c.began

@@ -1,6 +1,6 @@
 # Some cached values passed for the user's choices
 
-Fixed, but for one case that no design can tell from ordinary work. Release 0.9 has all of these, and so has ninja.
+Fixed. Release 0.9 has all of these, and so has ninja.
 
 In each, no source is seen to have changed, and [no replay](../ninja-replay.md) gets the value without being given it. So it was recorded as an option, and the build exited with 0. Each leaves the same cache as a user who gave that value. So a user who did give it is now refused too, once, and the work lay in making that rare.
 
@@ -37,11 +37,15 @@ Found by a tester. A missing file's directory stands for it, but the home, `/tmp
 
 Such a change now counts, but only against a value that the project can write, as above. The places in which CMake looks for any package, such as the install prefix, count only against a path below them that has gone, or if the project spells that name. With `~/bin` in `PATH` the home is such a place. I first overlooked that, and git's look for `.git` above a project, and so refused a single `-D` in any project that declares its options through a macro (`cmake/options_through_a_macro`). A missing script may have set anything. Its removal has CMake run again, though, so it counts only if more than one run is possible.
 
-## What is left
+## A value from a script that cannot be found
 
-The reading fails for a command that is in no script that Quarry can find: one that is built by `cmake_language(EVAL)`, or lies in a script outside the sources that only the unseen run included. Such a project, after `-DBIG=ON` and `-DBIG=OFF`, has the same disk as after `cmake` and `-DV=4`, and no finite set of replays finds the option that was on. To be right there, Quarry would have to refuse every pair of `cmake` commands. The link named `ninja` sees the commands, and is not affected.
+The reading failed for a command that is built by `cmake_language(EVAL)`, or lies in a script outside the sources that only the unseen run included. This was first called a limit, since such a project has the same disk after `-DBIG=ON` and `-DBIG=OFF` as after `cmake` and `-DV=4`, and to be right seemed to mean refusing every pair of commands. An auditor showed that guess wrong: the `include` or `EVAL` is itself in a script that Quarry reads.
 
-**Tests.** In `cmake/`: `cached_value_with_a_time`, `cached_value_with_a_date`, `option_that_was_on_between_builds`, `values_left_by_an_earlier_command`, `marker_beside_the_checkout_is_removed` and `script_beside_the_checkout_is_removed`. The first was marked, and had asked for the new version with exit 0. That would drop a value which the user may have given, so it now asks for the refusal, and then for the new version. `value_left_by_a_script_elsewhere` is marked as a limit.
+Such a command now counts as able to write any value. That is `cmake_language`, `load_cache`, `FetchContent_MakeAvailable`, a package whose configuration has been found, a link to a directory of scripts, and an `include`, a subdirectory or a module path that is not plainly below the sources. After a single run the manifest lists the scripts that ran, so only those are read.
+
+**Cost.** In such projects, which are many, a new value after two `cmake` commands with no build between is refused once. A first version followed `..` and read the packages' scripts. It took 40 more lines, and the files of targets that CMake writes for packages have a computed `include` anyway.
+
+**Tests.** In `cmake/`: `cached_value_with_a_time`, `cached_value_with_a_date`, `option_that_was_on_between_builds`, `values_left_by_an_earlier_command`, `marker_beside_the_checkout_is_removed` and `script_beside_the_checkout_is_removed`. The first was marked, and had asked for the new version with exit 0. That would drop a value which the user may have given, so it now asks for the refusal, and then for the new version. `value_left_by_a_script_elsewhere` has lost its mark, and `TestAScriptThatCannotBeFoundMayGiveAnyValue` has each kind of command.
 
 ## Real projects
 

@@ -70,9 +70,7 @@ func Choose(
 func Shrink(options Options, names []string, suffice func(Options) bool) Options {
 	const few = 8 // that are mostly needed, and so are best tried one by one
 	for part := range slices.Chunk(names, max(1, (len(names)+few-1)/few)) {
-		fewer := maps.Clone(options)
-		maps.DeleteFunc(fewer, func(name string, _ Option) bool { return slices.Contains(part, name) })
-		if suffice(fewer) {
+		if fewer := options.Without(part...); suffice(fewer) {
 			options = fewer
 		} else if len(part) > 1 {
 			options = Shrink(options, part, suffice)

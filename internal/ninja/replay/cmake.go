@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -44,9 +45,14 @@ func newCMake(dir string) *Generator {
 		Sources: cache["CMAKE_HOME_DIRECTORY"].Value,
 		Cache:   cmakeCache,
 		Files:   []string{cmakeCache, "CMakeFiles/[0-9]*/*.cmake", "CMakeFiles/VerifyGlobs.cmake"},
-		Advice: func(have Settings, names []string) string {
+		Advice: func(have Settings, given Options, names []string) string {
 			const afresh = "cmake --fresh with your options"
-			if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return have[name].Kind != Choice }) {
+			// After -U a setting has the project's default, and not what a preset or a script of the user's gives.
+			hasScript := slices.ContainsFunc(slices.Collect(maps.Keys(given)), func(name string) bool {
+				return cmakeFlag().MatchString(name)
+			})
+			if len(names) == 0 || hasScript ||
+				slices.ContainsFunc(names, func(name string) bool { return have[name].Kind != Choice }) {
 				return "run " + afresh
 			}
 			return fmt.Sprintf("run: cmake -U%s %s (or %s)", strings.Join(names, " -U"), manifest.ShellQuote(dir), afresh)

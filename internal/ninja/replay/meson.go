@@ -31,7 +31,7 @@ func newMeson(command string) *Generator {
 		Cache:  "meson-private/coredata.dat",
 		Files:  []string{"meson-private/*.dat", "meson-info/*.json"},
 		Needs:  []string{"meson-private/coredata.dat", "meson-private/cmd_line.txt", "meson-private/*.ini"},
-		Advice: func(Settings, []string) string { return "run meson setup --wipe with your variables" },
+		Advice: func(Settings, Options, []string) string { return "run meson setup --wipe with your variables" },
 		Opaque: true, Read: readMeson, Ways: mesonWays, command: command,
 		firstDir: "meson-private", first: "meson-private/meson.lock", firstEnd: "meson-private/install.dat",
 	}

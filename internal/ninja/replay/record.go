@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -54,8 +55,6 @@ type Record struct {
 	Entries map[string]Entry `json:"entries"`
 	// Matched says that a replay has once made the user's files.
 	Matched bool `json:"matched"`
-	// Harmless are the sources whose new size or time has changed nothing in a replay.
-	Harmless []string `json:"harmless,omitempty"`
 	// Refused says that it has failed the build, so the next must not pass merely since nothing more has changed.
 	Refused bool `json:"refused,omitempty"`
 	// Failed stands for the user's variables, if no replay could give the settings.
@@ -64,6 +63,12 @@ type Record struct {
 
 // Sign returns the Signature of a setting's Entry.
 func (s Setting) Sign() uint64 { return xxhash.Sum64String(s.Type + "=" + s.Value) }
+
+// HasValue reports whether a setting had that value with any type, for a declaration changes the type.
+func (e Entry) HasValue(value string) bool {
+	return slices.ContainsFunc([]string{"BOOL", "STRING", "PATH", "FILEPATH", "INTERNAL", "UNINITIALIZED"},
+		func(kind string) bool { return e.Signature == Setting{Type: kind, Value: value}.Sign() })
+}
 
 // Stamp changes with every run of CMake or Meson in a directory, and with every edit of their settings.
 func Stamp(dir string) uint64 {
@@ -131,16 +136,16 @@ func (g *Generator) MarkCheck(dir string) {
 	}
 }
 
-// SinceCheck tells what is known of CMake's cache since MarkCheck, or else since the directory was empty: that it has
-// changed only once, and that no run has followed that change. The last run ended at the given time.
-func (g *Generator) SinceCheck(dir string, ended int64) (changedOnce, ranOnce bool) {
+// SinceCheck tells what is known of CMake's cache since MarkCheck, or else since the directory was empty: when it first
+// changed, that it has only once, and that no run has followed that change. The last run ended at the given time.
+func (g *Generator) SinceCheck(dir string, ended int64) (first int64, changedOnce, ranOnce bool) {
 	link, first := disk.StatOf(path.Join(dir, checkedCache)), g.FirstRunEnded(dir)
 	if link.Changed <= ended { // or else it was copied, or given another mode
 		first = max(first, link.Changed)
 	}
 	began := disk.Born(path.Join(dir, "CMakeFiles/pkgRedirects")) // see RanOnce
 	ranOnce = g.RanOnce(dir) || began != 0 && began < first
-	return ranOnce || hasChangedOnce(first, began, disk.StatOf(path.Join(dir, cmakeCache)).Modified), ranOnce
+	return first, ranOnce || hasChangedOnce(first, began, disk.StatOf(path.Join(dir, cmakeCache)).Modified), ranOnce
 }
 
 // hasChangedOnce takes the times of the first change, of the last run's beginning, and of the present cache.

@@ -19,7 +19,7 @@ type Kind int
 
 // The kinds of settings.
 const (
-	Given     Kind = iota // only the user
+	Given     Kind = iota // it has no type, so no declaration has made it
 	Toolchain             // these three may be the user's or defaults
 	Compiler
 	Choice
@@ -66,6 +66,13 @@ func (o Options) From(dir string) Options {
 	return o
 }
 
+// Without returns all options but some.
+func (o Options) Without(names ...string) Options {
+	o = maps.Clone(o)
+	maps.DeleteFunc(o, func(name string, _ Option) bool { return slices.Contains(names, name) })
+	return o
+}
+
 // A Generator is CMake or Meson. Paths are relative to the build directory, and may be patterns.
 type Generator struct {
 	// Cache is the file with the settings, and Files are all that go with it.
@@ -78,7 +85,7 @@ type Generator struct {
 	// Opaque says that it keeps more answers than Read shows.
 	Opaque bool
 	// Advice tells the user how to drop some settings.
-	Advice func(have Settings, names []string) string
+	Advice func(have Settings, given Options, names []string) string
 
 	// Read takes a function that says where a file of the build directory is.
 	Read func(locate func(string) string) Settings

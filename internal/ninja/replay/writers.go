@@ -14,15 +14,23 @@ import (
 )
 
 var (
-	// writingCommand matches the start of each command that can give a setting a value.
-	writingCommand = lazy.Regexp(
-		`(?im)^[ \t]*(set|option|cmake_dependent_option|set_property|get_filename_component|find_\w+)[ \t]*\(`)
+	// writingCommand matches the start of each command that can give a setting a value, or have other scripts run.
+	writingCommand = lazy.Regexp(`(?im)^[ \t]*(set|option|cmake_dependent_option|set_property|get_filename_component|` +
+		`find_\w+|list|include|add_subdirectory|subdirs|cmake_language|load_cache|FetchContent_MakeAvailable)[ \t]*\(`)
+	// ownPath matches a module's name, and a path that surely leads to scripts below the sources.
+	ownPath = lazy.Regexp(`^(\$\{(CMAKE_(CURRENT_)?SOURCE_DIR|CMAKE_CURRENT_LIST_DIR|PROJECT_SOURCE_DIR|` +
+		`CMAKE_MODULE_PATH)\}|[\w-]+)(/[\w-]+)*/?(\.cmake)?$`)
 	// cmakeWord matches a comment, an argument or a parenthesis.
 	cmakeWord  = lazy.Regexp(`^\s*(?:#\[=*\[(?s:.*?)\]=*\]|#.*|"((?s:\\.|[^"\\])*)"|(\[=*\[(?s:.*?)\]=*\]|[()]|(?:\\.|[^\s()#"])+))`)
 	nameBeside = lazy.Regexp(`(?:(?:\.\.|HOME\}|~)/)+([^\s/"()]+)`)
 	// computed matches the part of an argument that is not known by reading it.
 	computed = lazy.Regexp(`(?s)^\[=*\[.*|\\.*|\$\w*\{.*\}`)
 )
+
+const anything = "${}"
+
+// unread stands for the commands of a script that cannot be found by reading.
+var unread = writer{name: anything, value: anything}
 
 // A writer is a command that may give a setting a value.
 type writer struct {
@@ -37,27 +45,39 @@ type Scripts struct {
 }
 
 // ReadScripts reads all of CMake's scripts below the sources, and those among the other files that a run has read.
-func ReadScripts(have Settings, read []string) (all Scripts) {
-	_ = filepath.WalkDir(have["CMAKE_HOME_DIRECTORY"].Value+"/", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "CMakeFiles") {
+// Those are complete if no other run has been since the last check.
+func ReadScripts(have Settings, read []string, complete bool) (all Scripts) {
+	top := have["CMAKE_HOME_DIRECTORY"].Value + "/"
+	_ = filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil: // what cannot be read has set nothing
+		case complete, entry.IsDir() && (entry.Name() == ".git" || name != top && find(name, cmakeCache) != ""):
 			return fs.SkipDir
-		} else if IsScript(name) { // what cannot be read has set nothing
+		case IsScript(name):
 			read = append(read, name)
+		case entry.Type() == fs.ModeSymlink && find(name, "*.cmake")+find(name, "CMakeLists.txt") != "":
+			all.writers = append(all.writers, unread)
 		}
 		return nil
 	})
+	// A package that has been found, like the user's own modules, has scripts elsewhere.
+	isKnown := func(spelled string) bool {
+		return complete || ownPath().MatchString(spelled) && have["CMAKE_MODULE_PATH"].Value == "" &&
+			!path.IsAbs(have[spelled+"_DIR"].Value)
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(read))) {
 		// Of CMake's own modules, only a search has an answer that the project's options may have changed.
-		if isModule := strings.HasPrefix(name, have["CMAKE_ROOT"].Value+"/"); !IsScript(name) {
+		if isModule := strings.HasPrefix(name, have["CMAKE_ROOT"].Value+"/"); !IsScript(name) ||
+			strings.Contains(name, "/CMakeFiles/") {
 			continue
 		} else if !isModule {
 			text := readText(name)
-			all.writers = append(all.writers, writersIn(text)...)
+			all.writers = append(all.writers, writersIn(text, isKnown)...)
 			for _, match := range nameBeside().FindAllStringSubmatch(text, -1) {
 				all.beside = append(all.beside, match[1])
 			}
 		} else if strings.HasPrefix(path.Base(name), "Find") {
-			all.writers = append(all.writers, slices.DeleteFunc(writersIn(readText(name)), func(w writer) bool {
+			all.writers = append(all.writers, slices.DeleteFunc(writersIn(readText(name), isKnown), func(w writer) bool {
 				return computed().MatchString(w.name)
 			})...)
 		}
@@ -70,8 +90,13 @@ func IsScript(name string) bool {
 	return path.Base(name) == "CMakeLists.txt" || path.Ext(name) == ".cmake"
 }
 
-func writersIn(text string) (writers []writer) {
-	const anything = "${}"
+// writersIn takes a function that says whether all the scripts of a path, a module or a package are read.
+func writersIn(text string, isKnown func(string) bool) (writers []writer) {
+	follow := func(names ...string) {
+		if slices.ContainsFunc(names, func(name string) bool { return !isKnown(name) }) {
+			writers = append(writers, unread)
+		}
+	}
 	for _, at := range writingCommand().FindAllStringSubmatchIndex(text, -1) {
 		args := argumentsAt(text[at[1]:])
 		if len(args) == 0 {
@@ -79,6 +104,14 @@ func writersIn(text string) (writers []writer) {
 		}
 		cache := slices.Index(args, "CACHE")
 		switch command := strings.ToLower(text[at[2]:at[3]]); {
+		case command == "cmake_language" || command == "load_cache":
+			writers = append(writers, unread)
+		case command == "fetchcontent_makeavailable":
+			follow(anything)
+		case command == "include" || command == "add_subdirectory":
+			follow(args[0])
+		case command == "subdirs" || slices.Contains(args[:min(2, len(args))], "CMAKE_MODULE_PATH"):
+			follow(args...)
 		case command == "set" && cache > 0:
 			if value := strings.Join(args[1:cache], ";"); value != "${"+args[0]+"}" {
 				writers = append(writers, writer{name: args[0], value: value})
@@ -90,6 +123,7 @@ func writersIn(text string) (writers []writer) {
 				writers = append(writers, writer{name: name, value: anything})
 			}
 		case command == "find_package":
+			follow(args[0])
 			writers = append(writers, writer{name: args[0] + "_DIR", value: "/" + anything})
 		case strings.HasPrefix(command, "find_"):
 			writers = append(writers, writer{name: args[0], value: "/" + anything}, writer{name: args[0], value: anything + "-NOTFOUND"})

@@ -131,3 +131,8 @@
 | [A cluster that was down changed CMake's answers](../cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. **Superseded** by [ninja's rules](../../ninja-rules.md). |
 | [`--redo` overwrote edits of an edge's other files](../redo-overwrites-edits.md) | They are copied first. |
 | [Some cached values passed for the user's choices](../values-that-pass-for-choices.md) | refused if the clock, an earlier run or a removed file can have left them |
+| [An old default behind an option passed for a choice](../old-default-behind-an-option.md) | The looks of all replays count. |
+| [A hidden dependent option was dropped](../hidden-option-is-dropped.md) | A new cache keeps the entries that no replay makes. |
+| [A preset's old value passed for a `-D`](../untyped-value-of-a-preset.md) | A command that was seen gives the options. |
+| [Edits of a source were called harmless](../edits-called-harmless.md) | Each change that the generator can see has a replay. |
+| [A dropped option was refused for good, and a renamed one was dropped](../dropped-option-is-refused-for-good.md) | An option goes only by the user's run. |
