@@ -86,15 +86,24 @@ func (q *inquiry) askTags(tags []tag, commits []string) {
 	for _, commit := range commits {
 		isGiven[commit] = true
 	}
-	var lines, annotated []string
-	hasAll := true
+	var lines, annotated, loose []string
+	hasAll, hasAllLoose := true, true
+	common := q.checkout.absolute(q.git("", "rev-parse", "--git-common-dir"))
 	for _, t := range tags {
+		info, err := os.Lstat(common + "/" + t.name)
+		isLoose := err == nil && !info.IsDir()
 		if !isGiven[t.target] {
-			hasAll = false
-		} else if lines = append(lines, t.object+" "+t.name); t.object != t.target {
+			hasAll, hasAllLoose = false, hasAllLoose && !isLoose
+			continue
+		} else if isLoose {
+			loose = append(loose, t.object+" "+t.name+"\n")
+		}
+		if lines = append(lines, t.object+" "+t.name); t.object != t.target {
 			lines, annotated = append(lines, "^"+t.target), append(annotated, t.object)
 		}
 	}
+	q.set(answers.LooseTags, strings.Join(loose, ""))
+	q.setIf(answers.HasAllLooseTags, hasAllLoose)
 	q.set(answers.Tags, strings.Join(lines, "\n"))
 	q.set(answers.TagObjects, q.objects(annotated))
 	q.setIf(answers.HasAllTags, hasAll)

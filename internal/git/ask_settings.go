@@ -87,18 +87,28 @@ func (q *inquiry) askSettings(submitted Submitted) {
 	q.set(answers.Dates, dates)
 }
 
-// askPrivateNames lists what the repository has at its top.
+// askPrivateNames lists what the repository has at its top, and its hooks.
 func (q *inquiry) askPrivateNames() {
-	var names []string
-	for dir := range strings.SplitSeq(q.git("", "rev-parse", "--git-dir", "--git-common-dir"), "\n") {
-		entries, err := os.ReadDir(q.checkout.absolute(dir))
-		if err != nil {
+	var names, hooks []string
+	list := func(dir, prefix string) {
+		entries, err := os.ReadDir(dir)
+		if err != nil && prefix == "" {
 			q.fail(&UnreadableError{q.checkout.Top, err})
 		}
 		for _, entry := range entries {
-			names = append(names, entry.Name())
+			name := prefix + entry.Name()
+			if names = append(names, name); prefix == "" || strings.HasSuffix(name, ".sample") {
+				continue
+			} else if info, err := os.Stat(dir + "/" + entry.Name()); err == nil && !info.IsDir() && info.Mode()&0o100 != 0 {
+				hooks = append(hooks, name)
+			}
 		}
 	}
+	own, common, _ := strings.Cut(q.git("", "rev-parse", "--git-dir", "--git-common-dir"), "\n")
+	list(q.checkout.absolute(own), "")
+	list(q.checkout.absolute(common), "")
+	list(q.checkout.absolute(common)+"/hooks", "hooks/")
 	slices.Sort(names)
 	q.set(answers.PrivateNames, strings.Join(slices.Compact(names), "\x00"))
+	q.set(answers.Hooks, strings.Join(hooks, "\x00"))
 }

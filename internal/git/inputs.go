@@ -86,7 +86,8 @@ func (c *Checkout) placeOfGit(project string) string {
 	return ".git"
 }
 
-// layOut gives the .git what scripts read from one without git: HEAD, and the file of the branch.
+// layOut gives the .git what scripts read from one without git: HEAD, the files of the branch and its tags, and the
+// names of the hooks.
 func layOut(dotGit string, files map[answers.File]string) (inputs []Input) {
 	add := func(name string, mode fs.FileMode, text string) { inputs = append(inputs, Input{name, mode, text}) }
 	own := fmt.Sprintf("%.8x", sha256.Sum256([]byte(dotGit)))
@@ -103,7 +104,13 @@ func layOut(dotGit string, files map[answers.File]string) (inputs []Input) {
 	if shallow := files[answers.Shallow]; shallow != "" {
 		add(dotGit+"/shallow", 0o644, shallow+"\n")
 	}
-	for _, dir := range []string{"hooks", "objects", "refs/heads"} {
+	for _, t := range parseTags(files[answers.LooseTags]) {
+		add(dotGit+"/"+t.name, 0o644, t.object+"\n")
+	}
+	for name := range strings.FieldsFuncSeq(files[answers.Hooks], func(r rune) bool { return r == 0 }) {
+		add(dotGit+"/"+name, fs.ModeSymlink, answers.TrapDir+"/"+answers.HookTrap)
+	}
+	for _, dir := range []string{"hooks", "objects", "refs/heads", "refs/tags"} {
 		add(dotGit+"/"+dir, fs.ModeDir, "")
 	}
 	for _, name := range answers.Withheld {

@@ -37,6 +37,9 @@ const Marker = "quarry"
 // description, so a command that reads them all has only copied a directory, and does not fail.
 var Withheld = []string{"config", "description", "index", "logs/HEAD", "packed-refs"}
 
+// HookTrap is the file in TrapDir to which each of the checkout's hooks is a link.
+const HookTrap = "hooks"
+
 // TrapDir exists only while a command of the project runs.
 const TrapDir = "/tmp/.quarry-git"
 
@@ -65,8 +68,10 @@ const (
 
 	// Dates has HEAD's two, as the user's git log prints them, with a zero between. Without log.date it is empty.
 	Dates File = "dates"
-	// PrivateNames has those of the files at the top of the real .git, with zeros between.
+	// PrivateNames has those of the files at the top of the real .git and among its hooks, with zeros between.
 	PrivateNames File = "private-names"
+	// Hooks has those that git would run, likewise.
+	Hooks File = "hooks"
 
 	Commits File = "commits" // the newest of HEAD's history, as git cat-file --batch prints them
 	IsCut   File = "is-cut"  // whether the history has more commits than those
@@ -77,6 +82,9 @@ const (
 	Tags       File = "tags"         // those that lead to one of the Commits, as in git's packed-refs
 	TagObjects File = "tag-objects"  // of those, like Commits
 	HasAllTags File = "has-all-tags" // whether the checkout has no other tag
+
+	LooseTags       File = "loose-tags"         // the lines of the Tags that have files of their own in .git
+	HasAllLooseTags File = "has-all-loose-tags" // whether no other tag has one
 
 	// Outline is the shape of a history that IsCut, which is all that git needs to describe and count. It has a line
 	// for each commit, parents first: its time, and for each parent how many lines before it that is. Each tag on a

@@ -36,8 +36,8 @@ var unread = time.Unix(1, 0)
 
 func exists(name string) bool { return unix.Access(name, unix.F_OK) == nil }
 
-// Looks returns the paths that the step has looked up so far, as far as those are known.
-type Looks func() []string
+// Looks returns the paths that the step has looked up so far, as far as those are known, and those that it has listed.
+type Looks func() (sought, listed []string)
 
 // Wrap runs a generator's command, with the stand-in first on its PATH if the project has a checkout.
 func Wrap(command []string, looks Looks) error {
@@ -76,7 +76,9 @@ func Guard(run func() error, looks Looks) error {
 		return err
 	}
 	err := run()
-	if refusal := cmp.Or(refusal(), missedFile(looks())); refusal != nil {
+	sought, listed := looks()
+	sought, listed = inDotGit(sought), inDotGit(listed)
+	if refusal := cmp.Or(refusal(), missedFile(sought, listed), partialListing(listed)); refusal != nil {
 		err = refusal
 	}
 	return errors.Join(err, os.RemoveAll(answers.TrapDir))
@@ -99,9 +101,12 @@ func setTraps() error {
 	if err := os.WriteFile(beganFile, nil, 0o644); err != nil {
 		return err
 	}
-	for _, name := range answers.Withheld {
-		trap := trapOf(name)
-		err := errors.Join(os.WriteFile(trap, []byte(trapText), 0o644), os.Chtimes(trap, unread, unread))
+	for _, name := range append([]string{answers.HookTrap}, answers.Withheld...) {
+		trap, mode := trapOf(name), fs.FileMode(0o644)
+		if name == answers.HookTrap {
+			mode = 0o755
+		}
+		err := errors.Join(os.WriteFile(trap, []byte(trapText), mode), os.Chtimes(trap, unread, unread))
 		if _, unreadable := os.ReadFile(trap); err != nil || unreadable != nil || !wasRead(trap) {
 			return errors.Join(errors.New("this builder cannot tell whether a step reads .git/"+name), err, unreadable)
 		} else if err := os.Chtimes(trap, unread, unread); err != nil {
@@ -126,43 +131,85 @@ func refusal() error {
 	if isCopy := len(read) == len(answers.Withheld); len(read) > 0 && !isCopy {
 		return fmt.Errorf("a command has read .git/%s, which no step gets. A library for git does that, and so does "+
 			"a git that is not the first on PATH, such as /usr/bin/git.\n%s", read[0], remedy)
+	} else if !isCopy && wasRead(trapOf(answers.HookTrap)) {
+		return errors.New("a command has read a file in .git/hooks, of which steps get only the names.\n" + remedy)
 	}
 	return nil
 }
 
 // referenceFile matches that of a tag or a branch. A name with a dot among the branches is more likely one
 // that some tool seeks in every directory.
-var referenceFile = lazy.Regexp(`^refs/((tags|remotes)/.+|heads/[^.]+)$`)
+var referenceFile = lazy.Regexp(`^refs/(remotes(/.+)?|tags/.+|heads/[^.]+)$`)
 
 // unimportant are the parts of a .git that say nothing about the project's version. Search tools look in info, and git
 // itself for the files of a linked worktree.
 var unimportant = []string{"info", "commondir", "gitdir"}
 
-// missedFile returns an error for a file of a .git that the step has found absent, and that the checkout may have.
-func missedFile(looks []string) error {
-	for _, name := range looks {
-		if !strings.Contains(name, "/.git/") { // which is quicker
-			continue
+// inDotGit returns the paths that lie in a .git, cleaned.
+func inDotGit(names []string) (kept []string) {
+	for _, name := range names {
+		if strings.Contains(name, "/.git/") { // which is quicker
+			kept = append(kept, path.Clean(name))
 		}
-		top, inside, isInside := strings.Cut(path.Clean(name), "/.git/")
+	}
+	return kept
+}
+
+// isWalked reports whether a step has gone through a whole checkout, as a recursive glob does. It has then not asked
+// about any one directory of the .git.
+func isWalked(top string, listed []string) bool { return slices.Contains(listed, top+"/.git/objects") }
+
+// partialListing returns an error for a directory of a .git that the step has listed, and that may lack names.
+func partialListing(listed []string) error {
+	for _, name := range listed {
+		top, inside, _ := strings.Cut(name, "/.git/")
+		own, err := os.ReadFile(top + "/.git/" + answers.Marker)
+		if first, _, _ := strings.Cut(inside, "/"); err != nil || first != "refs" && first != "hooks" || isWalked(top, listed) {
+			continue
+		} else if step.Within(inside, "refs/tags") {
+			if hasAll, err := storedAnswer(own, answers.HasAllLooseTags); err == nil && hasAll == answers.Yes {
+				continue
+			}
+		}
+		return fmt.Errorf("a command has listed .git/%s, of which steps get only a part.\n%s", inside, remedy)
+	}
+	return nil
+}
+
+func storedAnswer(own []byte, file answers.File) (string, error) {
+	text, err := os.ReadFile(path.Join(step.DefaultDir, answers.Root, string(own), string(file)))
+	return string(text), err
+}
+
+// missedFile returns an error for a file of a .git that the step has found absent, and that the checkout may have.
+func missedFile(sought, listed []string) error {
+	for _, name := range sought {
+		top, inside, isInside := strings.Cut(name, "/.git/")
 		if !isInside || exists(name) {
 			continue
 		}
 		own, err := os.ReadFile(top + "/.git/" + answers.Marker)
 		if err != nil { // it is the build's own repository
 			continue
-		} else if referenceFile().MatchString(inside) {
-			return fmt.Errorf("a command has looked for .git/%s, and steps get only the file of the current branch.\n%s",
-				inside, remedy)
+		}
+		// A tool may seek one name in every directory.
+		isProbe := isWalked(top, listed) && strings.HasPrefix(inside, "refs/tags/") &&
+			slices.Contains(sought, top+"/.git/refs/heads/"+path.Base(name))
+		if !isProbe && referenceFile().MatchString(inside) {
+			return fmt.Errorf("a command has looked for .git/%s, and steps get only the files of the current branch and "+
+				"its tags.\n%s", inside, remedy)
 		}
 		first, _, _ := strings.Cut(inside, "/")
+		if first == "hooks" && !isWalked(top, listed) {
+			first = inside
+		}
 		if slices.Contains(unimportant, first) || strings.HasPrefix(first, ".") || exists(top+"/.git/"+first) {
 			continue
 		}
-		real, err := os.ReadFile(path.Join(step.DefaultDir, answers.Root, string(own), string(answers.PrivateNames)))
+		real, err := storedAnswer(own, answers.PrivateNames)
 		if err != nil {
 			return err
-		} else if slices.Contains(strings.Split(string(real), "\x00"), first) {
+		} else if slices.Contains(strings.Split(real, "\x00"), first) {
 			return fmt.Errorf("a command has looked for .git/%s, which no step gets.\n%s", inside, remedy)
 		}
 	}

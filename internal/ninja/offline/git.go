@@ -12,15 +12,18 @@ import (
 	"github.com/quarrylabs/quarry/internal/git/standin"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/step/traced"
 )
 
 // pathsLookedUp implements standin.Looks.
-func pathsLookedUp() (paths []string) {
+func pathsLookedUp() (sought, listed []string) {
 	accesses, _ := tracer.Recall()
 	for _, access := range accesses {
-		paths = append(paths, access.Path)
+		if sought = append(sought, access.Path); access.Kind == traced.List {
+			listed = append(listed, access.Path)
+		}
 	}
-	return paths
+	return sought, listed
 }
 
 // pathsWritten implements standin.Place.Written.
