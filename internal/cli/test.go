@@ -172,6 +172,7 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 			if outcome == nil {
 				return err
 			}
+			asked.Follows = t.builds[0].id // a newer commit's command may have begun since
 			void, err := plan.Take(*outcome)
 			if t.builds[len(t.builds)-1].drop(void); err != nil {
 				return err

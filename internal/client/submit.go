@@ -50,7 +50,9 @@ type Options struct {
 	Retain time.Duration
 	// Supersede names a group. The user's earlier unfinished builds of it are cancelled.
 	Supersede string
-	Labels    []string // KEY=VALUE
+	// Follows names an earlier build of the same command. This one is then no later in the group than that.
+	Follows string
+	Labels  []string // KEY=VALUE
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
 	// Uploaded, if set, is told each time that the sources have become durable.
@@ -84,8 +86,9 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 	ctx = content.WithTerms(ctx, content.Terms{User: options.User})
 	s := submission{client: c, sealed: sealed, options: options}
 	err := c.unlessSilent(ctx, s.run)
+	err = s.despiteGitsAnswers(ctx, err)
 	if isKeyTaken(err) && sealed.resealAsEarlier(ctx) {
-		s.upload = nil
+		s.upload, s.earlier, s.options = nil, nil, options
 		err = c.unlessSilent(ctx, s.run)
 	}
 	if sealed.remember != nil {
@@ -137,6 +140,7 @@ type submission struct {
 	sealed  *Sealed
 	options Options
 
+	earlier    *wire.Ref // if set, the recipe of the key's build, which stands for the sealed one
 	upload     *content.Upload
 	unanswered bool // the last call may have been accepted
 	id         string
@@ -237,10 +241,21 @@ func (s *staleness) note(upload *content.Upload, took, pause time.Duration, mess
 	return nil
 }
 
+func (s *submission) request() *wire.BuildRequest {
+	o := s.options
+	request := &wire.BuildRequest{
+		User: []byte(o.User), Recipe: cmp.Or(s.earlier, wire.FromRef(s.sealed.recipe)), Check: o.Check,
+		KeepGoing: o.KeepGoing, Canary: o.Canary, Priority: o.Priority, Supersede: []byte(o.Supersede),
+	}
+	if name := s.sealed.source.Output; name != nil {
+		request.Target = append([]byte{}, *name...)
+	}
+	return request
+}
+
 func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, err error) {
 	request := &wire.SubmitRequest{
-		Request: &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check, KeepGoing: s.options.KeepGoing,
-			Canary: s.options.Canary},
+		Request:  s.request(),
 		Key:      []byte(s.options.Key),
 		Labels:   s.options.Labels,
 		Receipts: wire.FromReceipts(s.upload.Receipts),
@@ -248,15 +263,12 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Waits:    s.options.Waits,
 		Retain:   s.options.Retain.Microseconds(),
 		Again:    s.options.Again,
+		Follows:  s.options.Follows,
 	}
 	if request.RecipeFile = s.sealed.fileHash(); s.sealed.origin != nil {
 		if request.Source = s.sealed.origin(); s.sealed.hidesGit {
 			request.Source.Commit = ""
 		}
-	}
-	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)
-	if name := s.sealed.source.Output; name != nil {
-		request.Request.Target = append([]byte{}, *name...)
 	}
 	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) {
 		response, err = unary(ctx, scheduler.Submit, request)

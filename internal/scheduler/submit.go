@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
@@ -32,12 +33,22 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 			return err
 		}
 		accepted.KeptFor = t.keptFor(request).Microseconds()
+		if id := request.GetFollows(); id != "" && len(accepted.GetRequest().GetSupersede()) > 0 {
+			first, err := t.ledger.State().Build(id)
+			if err != nil {
+				return err
+			}
+			accepted.PlaceInGroup = leader.PlaceInGroup(first)
+		}
 		terms := admission.Terms{Returns: request.GetReturns()}
 		submit := func(reply func(leader.Submitted)) { t.leader.Submit(accepted, terms, reply) }
 		submitted, err := await(ctx, t, submit)
 		if refusal := submitted.Refusal; refusal != nil && refusal.ForSlots && s.isAllHits(ctx, accepted) {
 			terms.AllHits = true
 			submitted, err = await(ctx, t, submit)
+		}
+		if submitted.Verdict == ledger.Differs && err == nil {
+			submitted.Verdict, err = t.excuseSettings(request, submitted.Build)
 		}
 		if err == nil {
 			endTurn(ctx)
@@ -66,6 +77,18 @@ func (s *scheduler) Backdate(ctx context.Context, request *wire.SubmitRequest) (
 func (t *term) keptFor(request *wire.SubmitRequest) time.Duration {
 	asked := min(request.GetRetain(), cluster.MaxRetention.Microseconds())
 	return t.leader.KeptFor(time.Duration(asked)*time.Microsecond, request.GetRequest().GetPriority())
+}
+
+// excuseSettings judges again a repeated key that the ledger has refused. That compares the times for which a build
+// would be kept, and an admin's settings may have changed those, though the user asks for no more than before.
+func (t *term) excuseSettings(request *wire.SubmitRequest, id string) (state.Verdict, error) {
+	build, err := t.ledger.State().Build(id)
+	asked, isBatch := request.GetRetain(), request.GetRequest().GetPriority() == wire.Batch
+	asksNoMore := asked == 0 && isBatch || asked > 0 && asked <= build.GetKeptFor()
+	if asksNoMore && proto.Equal(build.GetRequest(), request.GetRequest()) {
+		return state.Repeated, err
+	}
+	return state.Differs, err
 }
 
 // resultOfHits spares a build that needs no builder the round trip of a Watch. For others it returns nil.

@@ -31,8 +31,9 @@ type answeringFiles struct {
 	// unasking says that the file which was read last is a recipe of an earlier "quarry init". A sealer resolves a
 	// file's paths before it reads the next.
 	unasking bool
-	lacksGit bool // such a recipe has been found in a checkout
-	hidesGit bool // a recipe is to be built as from an archive
+	lacksGit bool           // such a recipe has been found in a checkout
+	hidesGit bool           // a recipe is to be built as from an archive
+	trees    []content.Node // of the answers so far
 }
 
 var programInput = lazy.Regexp(`"quarry"\s*:\s*"` + recipe.ProgramReference + `"`)
@@ -124,6 +125,7 @@ func (f *answeringFiles) Resolve(ctx context.Context, paths []string) ([]content
 		if nodes[i], err = f.answers(ctx, p.dir, nodes[i]); err != nil {
 			return nil, err
 		}
+		f.trees = append(f.trees, nodes[i])
 		if commit, err := f.head(ctx, p.dir); err != nil {
 			return nil, err
 		} else if commit != p.commit {

@@ -28,6 +28,10 @@ type Snapshot struct {
 	LacksGit bool
 	// HidesGit says that a recipe is of "quarry init --no-git", so nothing of git's may be uploaded; only from Seal.
 	HidesGit bool
+	// Answers has the trees that stand for git's answers; only from Seal.
+	Answers []content.Node
+	// Program is this program, if the recipe names it; only from Seal.
+	Program *content.Node
 
 	stats *filetree.StatCache // may be nil
 	seen  *record             // only from Seal
@@ -99,8 +103,8 @@ func read(
 	snapshot, err := SealFrom(ctx, outer, bundle, file, settings...)
 	if err == nil {
 		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
-		snapshot.LeftOut, snapshot.LacksGit = scanner.LeftOut(), answering.lacksGit
-		snapshot.HidesGit, snapshot.seen = answering.hidesGit, seen
+		snapshot.LeftOut, snapshot.LacksGit, snapshot.Program = scanner.LeftOut(), answering.lacksGit, files.program
+		snapshot.HidesGit, snapshot.Answers, snapshot.seen = answering.hidesGit, answering.trees, seen
 	}
 	return snapshot, err
 }
@@ -124,8 +128,9 @@ func SealFrom(
 // notingFiles notes the paths that a sealer asks for.
 type notingFiles struct {
 	seal.Files
-	paths []string
-	text  []byte // if set, of the first file that is read, which is the submitted recipe
+	paths   []string
+	program *content.Node
+	text    []byte // if set, of the first file that is read, which is the submitted recipe
 }
 
 func (f *notingFiles) Read(ctx context.Context, name string) ([]byte, error) {
@@ -143,5 +148,9 @@ func (f *notingFiles) Locate(ctx context.Context, path string) (string, error) {
 
 func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
 	f.paths = append(f.paths, paths...)
-	return f.Files.Resolve(ctx, paths)
+	nodes, err := f.Files.Resolve(ctx, paths)
+	if at := slices.IndexFunc(paths, seal.IsProgram); at >= 0 && err == nil {
+		f.program = new(nodes[at])
+	}
+	return nodes, err
 }

@@ -173,7 +173,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 		Id: id, Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
 		RecipeFile: fact.GetRecipeFile(), Again: fact.GetAgain(), Source: fact.GetSource(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(period),
-		KeptFor: fact.GetKeptFor(), AllStamped: a.noteAccepted(fact),
+		KeptFor: fact.GetKeptFor(), AllStamped: a.noteAccepted(fact), PlaceInGroup: fact.GetPlaceInGroup(),
 	}
 	a.giveKey(fact.GetId(), build)
 	a.putUnfinished(build)
