@@ -47,9 +47,23 @@ Every question gets its answers through one function, which revises them. What d
 
 Two other ways were dropped on paper. A second copy of the project among the inputs costs no upload, but every survey of `/build` would walk twice as much. Marks that each writer leaves in `/build` would have made two unordered edges clash.
 
+## Which files have changed
+
+At first the client stored `git status` and `git diff`, and the stand-in worked out the other commands from them. [They differ](bugs/git-answers-were-derived.md), so the client now runs each: four forms of `status`, six comparisons, `describe --dirty` and `update-index --refresh`. They run on a copy of the index, which keeps its time, since git trusts an entry by that.
+
+Each command would look at every file. So one `status` that passes over nothing comes first. If it is empty, so are all others. Otherwise they are asked only about its paths, and a form whose option has nothing to act on is not run again.
+
+| 46,000 files, mean of 20 runs, 4 busy cores | clean, CPU | one edit, CPU |
+| --- | --- | --- |
+| Answers worked out from two commands | 0.28 s | 0.38 s |
+| All twelve, about the changed paths | 0.30 s | 0.63 s |
+| Without forms that have nothing to act on | 0.30 s | 0.56 s |
+
+The machine was busy, so only the CPU time of the client's questions and of git counts. Narrowing by a path, `-z`, and what follows the build's own edits are still worked out in the step, and refused where in doubt. A seeded walk over states, settings and a build's edits compares all that with git. Its first run found that `status` hides a directory which has taken a tracked file's place, and `status -uall` does not.
+
 ## Settings, and other files of `.git`
 
-The contract forbids uploading settings, so steps get only the names of those that change an answer, and refuse the questions that they would change. `log.date` is common, and so is `--format=%cd`. The client therefore also stores HEAD's two dates as the user's git prints them.
+The contract forbids uploading settings, so steps get only names, and refuse the questions that those may change. A list of the settings that matter [missed six](bugs/git-settings-passed-for-harmless.md), so the list is now of the harmless ones, within the 13 sections that the commands read. Refusing for any unknown section would stop everybody who has `delta` or `lfs`. Each section has its own answer, so that `tag.sort` costs no hit to a step that only describes. `log.date` is common, and so is `--format=%cd`. The client therefore also stores HEAD's two dates as the user's git prints them.
 A look for a file such as `ORIG_HEAD` fails only if the real `.git` has it. Links for such files would have changed the names in the project from one day to the next, and cost hits.
 
 ## Real projects

@@ -18,7 +18,7 @@ import (
 // those, and not at all in a clean checkout.
 func (q *inquiry) askChanges() {
 	var tracked, untracked []string
-	var hasSubmodule, hasConflict, hasDisplaced bool
+	var hasSubmodule, hasConflict, hasDisplaced, hasStaged bool
 	for _, record := range records(q.git("", "status", "--porcelain=v2", "-z", "--no-renames", "--ignore-submodules=none")) {
 		if name, isNew := strings.CutPrefix(record, "? "); isNew {
 			untracked = append(untracked, name)
@@ -26,6 +26,7 @@ func (q *inquiry) askChanges() {
 			fields := strings.SplitN(record, " ", count)
 			tracked = append(tracked, fields[count-1])
 			hasSubmodule, hasConflict = hasSubmodule || fields[2][0] == 'S', hasConflict || fields[0] == "u"
+			hasStaged = hasStaged || fields[1][0] != '.' || fields[1] == ".A" || fields[1] == ".D" // as after git add -N
 			info, err := os.Lstat(q.checkout.absolute(fields[count-1]))
 			hasDisplaced = hasDisplaced || err == nil && info.IsDir() && fields[2][0] != 'S'
 		}
@@ -58,17 +59,32 @@ func (q *inquiry) askChanges() {
 		described := ask(index != "" && q.commit != "", "describe", "--always", "--exclude=*", "--dirty=+")
 		q.setIf(answers.IsDirty, strings.HasSuffix(described, "+"))
 	})
+	// An option that has nothing to act on makes no other question. Each costs git a reading of the whole index.
+	alike := map[answers.Status][]answers.Status{}
 	for _, form := range answers.Statuses {
-		names := tracked
-		if !form.HidesUntracked {
-			names = slices.Concat(tracked, untracked)
+		asked := form
+		if !hasSubmodule {
+			asked = answers.Status{HidesUntracked: form.HidesUntracked && len(untracked) > 0}
 		}
-		work.Go(func() { q.set(form.File(), ask(len(names) > 0, append(form.Command(), among(names)...)...)) })
+		alike[asked] = append(alike[asked], form)
+	}
+	for asked, forms := range alike {
+		work.Go(func() {
+			names := tracked
+			if !asked.HidesUntracked {
+				names = slices.Concat(tracked, untracked)
+			}
+			status := ask(len(names) > 0, append(asked.Command(), among(names)...)...)
+			for _, form := range forms {
+				q.set(form.File(), status)
+			}
+		})
 	}
 	for _, which := range answers.Diffs {
 		work.Go(func() {
 			words := slices.Concat(strings.Fields(string(which)), []string{"--raw", "--shortstat", "--no-color"}, among(tracked))
-			q.setDiff(which, ask(index != "" && (q.commit != "" || !slices.Contains(words, "HEAD")), words...))
+			mayDiffer := hasStaged || index != "" && !slices.Contains(words, "--cached")
+			q.setDiff(which, ask(mayDiffer && (q.commit != "" || !slices.Contains(words, "HEAD")), words...))
 		})
 	}
 }

@@ -8,6 +8,6 @@ Open.
 
 **What else was weighed.** A real repository for such callers would have to hold the index and HEAD's trees to say whether it is dirty, and it would answer questions about remotes with a false "none".
 
-**What slips through.** A command that copies a whole `.git` reads all of its withheld files, and is let pass. If that command also runs such a git, git fails with "bad config", and only a script that heeds the failure stops. A look for a hook finds it absent, and a listing of `.git/refs` finds what it would in a fresh clone, whose other references are packed. Neither can be refused, since projects install hooks and recursive globs list every directory.
+**What slips through.** A command that copies a whole `.git` reads all of its withheld files, and is let pass. If that command also runs such a git, git fails with "bad config", and only a script that heeds the failure stops. Tags and hooks [have their true names](git-had-no-tags.md).
 
 **Test.** `TestGitThatIsNotOnThePathGetsAnswers` is expected to fail.

@@ -30,6 +30,7 @@ git add a.c; put a.c
 git add -A; git commit -qm more
 put sub/later; git add -N sub/later
 put added; git add added; rm added
+put added; git add -N added; rm added
 git mv sub/a.c moved.c
 git rm -q --cached sub/a.c
 git update-index --assume-unchanged a.c
@@ -70,7 +71,7 @@ diff.ignoreSubmodules none
 submodule.lib.ignore dirty
 diff.relative true
 diff.renames false
-diff.orderFile .gitmodules
+diff.orderFile "$PWD/.git/order"; echo "sub/*" >.git/order
 status.renames false
 status.showUntrackedFiles no
 status.showUntrackedFiles all
