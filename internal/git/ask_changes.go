@@ -19,7 +19,8 @@ import (
 func (q *inquiry) askChanges() {
 	var tracked, untracked []string
 	var hasSubmodule, hasConflict, hasDisplaced, hasStaged bool
-	for _, record := range records(q.git("", "status", "--porcelain=v2", "-z", "--no-renames", "--ignore-submodules=none")) {
+	widest := q.git("", "status", "--porcelain=v2", "-z", "--no-renames", "--ignore-submodules=none")
+	for _, record := range records(widest) {
 		if name, isNew := strings.CutPrefix(record, "? "); isNew {
 			untracked = append(untracked, name)
 		} else if count := fieldsInStatus[record[0]]; count > 0 {

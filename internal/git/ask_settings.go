@@ -19,20 +19,21 @@ var harmless = lazy.Regexp(`(?s)^(` +
 	`core\.(abbrev|alternaterefs\w+|askpass|attributesfile|bare|bigfilethreshold|check(roundtripencoding|stat)|` +
 	`comment(char|string)|commitgraph|(loose)?compression|createobject|deltabasecachelimit|editor|excludesfile|filemode|` +
 	`filesreflocktimeout|fs(cache|monitor\w*|ync\w*)|gitproxy|hidedotfiles|hookspath|ignore(case|stat)|logallrefupdates|` +
-	`longpaths|multipackindex|packed\w+|pager|precomposeunicode|prefersymlinkrefs|preloadindex|protect(hfs|ntfs)|notesref|` +
-	`repositoryformatversion|safecrlf|sharedrepository|sparsecheckout(cone)?|splitindex|sshcommand|symlinks|trustctime|` +
-	`untrackedcache|usebuiltinfsmonitor|warnambiguousrefs|whitespace|worktree)=.*|` +
-	`diff\.(\*\.\w+|algorithm|colormoved(ws)?|(compaction|indent)heuristic|(interhunk)?context|dirstat|external|(gui)?tool|` +
-	`(mnemonic|no|src|dst)prefix|renamelimit|renames|stat(graph|name)width|submodule|suppressblankempty|trustexitcode|` +
-	`wordregex|wserrorhighlight)=.*|` +
-	`format\.(attach|cc|cover\w+|encodeemailheaders|filenamemaxlength|forceinbodyfrom|from|headers|mboxrd|noprefix|notes|` +
-	`numbered|outputdirectory|sign(off|ature|aturefile)|subjectprefix|suffix|thread|to|useautobase)=.*|` +
+	`longpaths|multipackindex|packed\w+|pager|precomposeunicode|prefersymlinkrefs|preloadindex|` +
+	`protect(hfs|ntfs)|notesref|repositoryformatversion|safecrlf|sharedrepository|sparsecheckout(cone)?|splitindex|` +
+	`sshcommand|symlinks|trustctime|untrackedcache|usebuiltinfsmonitor|warnambiguousrefs|whitespace|worktree)=.*|` +
+	`diff\.(\*\.\w+|algorithm|colormoved(ws)?|(compaction|indent)heuristic|(interhunk)?context|dirstat|external|` +
+	`(gui)?tool|(mnemonic|no|src|dst)prefix|renamelimit|renames|stat(graph|name)width|submodule|suppressblankempty|` +
+	`trustexitcode|wordregex|wserrorhighlight)=.*|` +
+	`format\.(attach|cc|cover\w+|encodeemailheaders|filenamemaxlength|forceinbodyfrom|from|headers|mboxrd|` +
+	`noprefix|notes|numbered|outputdirectory|sign(off|ature|aturefile)|subjectprefix|suffix|thread|to|useautobase)=.*|` +
 	`log\.(diffmerges|excludedecoration|follow|graphcolors|initialdecorationset|showroot)=.*|` +
 	`status\.(aheadbehind|displaycommentprefix|renamelimit|renames|short|showstash|submodulesummary)=.*|` +
 	`(color\.(\*\.\w+|advice|branch|grep|interactive|pager|push|remote|showbranch|transport)|` +
 	`column\.(branch|clean|status)|tag\.(forcesignannotated|gpgsign))=.*|` +
 	// These are harmless with some values.
-	`(core\.(quotepath|usereplacerefs)|log\.mailmap|status\.relativepaths|diff\.autorefreshindex|color\.\w+)=(true|yes|on|1)|` +
+	`(core\.(quotepath|usereplacerefs)|log\.mailmap|status\.relativepaths|diff\.autorefreshindex|` +
+	`color\.\w+)=(true|yes|on|1)|` +
 	`(core\.autocrlf|log\.(abbrevcommit|decorate|showsignature)|status\.branch|diff\.relative|color\.\w+|` +
 	`apply\.ignorewhitespace)=(false|no|off|0|)|(log\.decorate|color\.\w+)=(auto|never)|` +
 	`column\.\w+=((column|row|plain|dense|nodense)[ ,]+)*(auto|never)([ ,]+(column|row|plain|dense|nodense))*|` +
@@ -75,9 +76,10 @@ func (q *inquiry) askSettings(submitted Submitted) {
 		found[name] = found[name] || !harmless().MatchString(name+"="+value)
 	}
 	for _, section := range answers.Sections {
-		q.set(answers.Settings(section), strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool {
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool {
 			return !found[name] || !strings.HasPrefix(name, section+".")
-		}), "\n"))
+		})
+		q.set(answers.Settings(section), strings.Join(names, "\n"))
 	}
 	dates := ""
 	if found["log.date"] && q.commit != "" {

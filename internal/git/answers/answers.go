@@ -95,7 +95,7 @@ const (
 	Stale            File = "stale"             // from git update-index --refresh
 	Unmerged         File = "unmerged"          // from git update-index -q --refresh
 	AssumesUnchanged File = "assumes-unchanged" // whether git is told so of some file
-	HasDisplaced     File = "has-displaced"     // whether a directory, which no status lists, has taken a tracked file's place
+	HasDisplaced     File = "has-displaced"     // whether a directory has taken a tracked file's place
 	SubmodulesDirty  File = "submodules-dirty"  // whether one has changed in any way, whatever the settings pass over
 	Submodules       File = "submodules"        // from git submodule status --recursive, or Unknown
 	Tracked          File = "tracked"           // from git ls-files -z, in the project

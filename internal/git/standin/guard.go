@@ -132,7 +132,7 @@ func refusal() error {
 		return fmt.Errorf("a command has read .git/%s, which no step gets. A library for git does that, and so does "+
 			"a git that is not the first on PATH, such as /usr/bin/git.\n%s", read[0], remedy)
 	} else if !isCopy && wasRead(trapOf(answers.HookTrap)) {
-		return errors.New("a command has read a file in .git/hooks, of which steps get only the names.\n" + remedy)
+		return fmt.Errorf("a command has read a file in .git/hooks, of which steps get only the names.\n%s", remedy)
 	}
 	return nil
 }
@@ -164,7 +164,8 @@ func partialListing(listed []string) error {
 	for _, name := range listed {
 		top, inside, _ := strings.Cut(name, "/.git/")
 		own, err := os.ReadFile(top + "/.git/" + answers.Marker)
-		if first, _, _ := strings.Cut(inside, "/"); err != nil || first != "refs" && first != "hooks" || isWalked(top, listed) {
+		first, _, _ := strings.Cut(inside, "/")
+		if err != nil || first != "refs" && first != "hooks" || isWalked(top, listed) {
 			continue
 		} else if step.Within(inside, "refs/tags") {
 			if hasAll, err := storedAnswer(own, answers.HasAllLooseTags); err == nil && hasAll == answers.Yes {

@@ -39,7 +39,8 @@ git update-index --split-index
 git sparse-checkout set --sparse-index lib
 git reset -q --hard
 git checkout -q --detach
-git commit -qam ours; git checkout -qb x v1; echo x >a.c; git commit -qam x; git checkout -q -; echo y >a.c; git commit -qam y; git merge x
+git commit -qam ours; git checkout -qb x v1; echo x >a.c; git commit -qam x; ` +
+	`git checkout -q -; echo y >a.c; git commit -qam y; git merge x
 git checkout --ours a.c
 git tag v1.9; git tag v1.10; git tag v1.10-rc1
 git notes add -fm note
@@ -181,12 +182,13 @@ func TestRandomWalksGetGitsAnswersOrRefusals(t *testing.T) {
 }
 
 // ordinarySettings are those of a user who has copied the usual advice.
-const ordinarySettings = `user.signingKey k, alias.st status, pull.rebase true, push.default current, credential.helper store,
-diff.tool meld, difftool.meld.cmd meld, merge.conflictStyle diff3, diff.algorithm histogram, diff.colorMoved zebra,
-diff.mnemonicPrefix true, diff.renames copies, diff.bin.textconv xxd, diff.submodule log, core.editor vi, core.pager delta,
-core.autocrlf input, core.quotePath false, core.excludesFile /none, core.whitespace trailing-space, core.ignoreCase true,
-core.untrackedCache true, color.ui auto, color.diff.meta yellow, color.status true, column.ui auto, branch.sort refname,
-tag.sort version:refname, tag.gpgSign true, format.signOff true, log.follow true, log.date iso, status.short true,
+const ordinarySettings = `user.signingKey k, alias.st status, pull.rebase true, push.default current,
+credential.helper store, diff.tool meld, difftool.meld.cmd meld, merge.conflictStyle diff3, diff.algorithm histogram,
+diff.colorMoved zebra, diff.mnemonicPrefix true, diff.renames copies, diff.bin.textconv xxd, diff.submodule log,
+core.editor vi, core.pager delta, core.autocrlf input, core.quotePath false, core.excludesFile /none,
+core.whitespace trailing-space, core.ignoreCase true, core.untrackedCache true, color.ui auto,
+color.diff.meta yellow, color.status true, column.ui auto, branch.sort refname, tag.sort version:refname,
+tag.gpgSign true, format.signOff true, log.follow true, log.date iso, status.short true,
 status.submoduleSummary true, rerere.enabled true, filter.lfs.clean cat, delta.navigate true, pretty.mine %s,
 url.a.insteadOf b, i18n.commitEncoding UTF-8, apply.whitespace nowarn, submodule.recurse true`
 
