@@ -35,3 +35,6 @@ The size of the inputs is part of a step's identity, so each run of one step mee
 - An unguarded builder has no BPF, and can hear of a call only by holding it, which failed as above. There `rename` is refused too. `TestAnUnguardedBuilderHearsOfASilentRefusal` is marked.
 - A step may copy by other means, and write down that it had to. Its calls are those of `cp`, so only running nearly every large step twice would catch it. `TestAStepCannotTellHowItHadToCopyALargeInput` is marked.
 - A kernel that preempts BPF programs can skip one for a call, and does not say whose. None was at hand to try.
+
+**Also open.** An unguarded builder takes a failed step's word for the refusal, and repeats it with copies. A flaky test that prints those words so gets one run that no count shows (`TestAnUnguardedBuilderHidesNoRunThatNamesARefusalOfItsOverlay`).
+Counting it would call every step flaky that really meets the refusal, and a builder's report has no field for the runs before its last.
