@@ -15,4 +15,4 @@ put go.mod 'module example.test/app' 'go 1.24'
 put main.go 'package main' 'func main() {}'
 cluster
 prepare init --upload-go
-equals_gos work.
+equals_gos work .

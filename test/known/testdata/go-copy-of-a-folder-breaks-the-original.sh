@@ -10,4 +10,4 @@ put main.go 'package main' 'import "example.test/app/util"' 'func main() { print
 cluster
 prepare init
 if trigger; then cp -r util 'util copy'; else cp -r util 'old util'; fi
-equals_gos work.
+equals_gos work .

@@ -10,4 +10,4 @@ export CGO_CFLAGS_ALLOW=-fgnu89-inline
 cluster
 prepare init
 jq '.steps[].env.CGO_CFLAGS_ALLOW //= env.CGO_CFLAGS_ALLOW' build.json >"$T/edited" && cp "$T/edited" build.json
-equals_gos work.
+equals_gos work .

@@ -17,5 +17,5 @@ if [ -n "${VENDOR:-}" ]; then
 	succeeds build build.json
 else
 	prepare init
-	equals_gos work.
+	equals_gos work .
 fi

@@ -21,4 +21,4 @@ grep -qs example.test/x go.work.sum || broken "go.work.sum does not have x"
 quietly go clean -modcache
 cluster --fetch-from "$proxy/"
 prepare init
-equals_gos work.
+equals_gos work .
