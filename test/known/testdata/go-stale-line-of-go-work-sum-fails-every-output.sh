@@ -12,7 +12,7 @@ done
 put go.mod 'module example.test/app' 'go 1.24' 'require example.test/y v1.0.0'
 put main.go 'package main' 'import _ "example.test/y"' 'func main() {}'
 quietly go mod tidy
-quietly go work init.
+quietly go work init .
 quietly go mod download all
 put main.go 'package main' 'func main() {}'
 quietly go mod tidy

@@ -13,5 +13,5 @@ put lib.go 'package lib' 'const One = 1'
 unset XDG_CACHE_HOME
 export QUARRY_CONFIG=$T/cluster/client.json HOME=/dev/null GOCACHE=$T/go GOPATH=$T/gopath GOTOOLCHAIN=local
 [ -z "${CONTROL:-}" ] || HOME=$T/home
-quietly "$GO" build.
+quietly "$GO" build .
 said=$(GOCACHEPROG="$QUARRY gocacheprog" "$GO" build . 2>&1) || wrong "a successful build" "$(echo $said)"
