@@ -11,7 +11,7 @@
 - That a path which the test has written did not matter before.
 - That CTest's looks can be dropped. The tracer records each look once, so the test's own look at that path was lost with them.
 
-**Fix.** A test gets all of `all` that can be built. If the user has chosen it, it tries a narrow tree first, and any new path or listing in the project or the build sends it to the whole one. So does a link that it makes. Links are followed one step at a time. The step tells the tracer to forget at the end of CTest's listing. On a builder of 0.10, which cannot, CTest's looks count as the test's. [The design](../daily-tests.md#the-whole-tree-unless-the-user-chooses) has the costs.
+**Fix.** A test gets all of `all` that can be built. If the user has chosen it, it tries a narrow tree first, and any new path or listing in the project or the build sends it to the whole one. So does a link that it makes. Links are followed one step at a time. The step tells the tracer to forget at the end of CTest's listing. On a builder of 0.10, which cannot, CTest's looks count as the test's, so a chosen test waits for all of `all`. [The design](../daily-tests.md#the-whole-tree-unless-the-user-chooses) has the costs.
 
 **What is still assumed.** No compile, link or archive writes, without declaring it, one of the paths that CTest, Meson, the loader and Python probe in every test. And with `^PROGRAM` and `PRE_TEST`, the program lists its cases on the narrow tree.
 

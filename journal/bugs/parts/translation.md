@@ -56,7 +56,7 @@
 | [A mark hid an edit of a source that another rule names](../mark-hides-another-rule.md) | fixed |
 | [One build tries the URLs of only one fetch of a file](../two-lists-in-one-build.md) | fixed |
 | [A Go source that is a link out of the project](../go-link-out-of-the-project.md) | refused by name |
-| [A translated `make` replaces a program that was edited by hand](../translation-edited-program.md) | |
+| [A translated `make` replaces a program that was edited by hand](../translation-edited-program.md) | The client records the order anew. Open for objects and libraries. |
 | [A test passed without a file that it had looked for](../test-lacked-a-file.md) | It gets all of `all`, or proves that it needs less. |
 | [`quarry test` ran a command that nobody had asked for](../test-ran-an-unasked-command.md) | Outside `all`, a test gets only its own programs. |
 | [Go's generator and tests did not repeat](../go-generator-varied.md) | Imports are taken in order, and a test is marked as unreproducible. |
@@ -86,3 +86,4 @@
 | [For Go, `init --no-git` still sends the commit's hash](../go-no-git-sends-the-commit.md) | open |
 | [`vendor --mirror` does not help a crate whose index is not on HTTP](../cargo-mirror-and-git-index.md) | open |
 | [`quarry run` gave a Go program the system's library](../go-run-loads-the-system.md) | Its copy knows which directory stands for the project. |
+| [`-march=native` behind a script was not refused](../native-behind-a-script.md) | The tracer notes such arguments. Open for a response file that is removed again. |
