@@ -87,3 +87,4 @@
 | [`vendor --mirror` does not help a crate whose index is not on HTTP](../cargo-mirror-and-git-index.md) | open |
 | [`quarry run` gave a Go program the system's library](../go-run-loads-the-system.md) | Its copy knows which directory stands for the project. |
 | [`-march=native` behind a script was not refused](../native-behind-a-script.md) | The tracer notes such arguments. Open for a response file that is removed again. |
+| [The install of a nested build fails `--check`](../nested-install-varies.md) | Open. A time that is cut to seconds gets a tick that follows the clock. |
