@@ -88,3 +88,7 @@
 | [`quarry run` gave a Go program the system's library](../go-run-loads-the-system.md) | Its copy knows which directory stands for the project. |
 | [`-march=native` behind a script was not refused](../native-behind-a-script.md) | The tracer notes such arguments. Open for a response file that is removed again. |
 | [The install of a nested build fails `--check`](../nested-install-varies.md) | Open. A time that is cut to seconds gets a tick that follows the clock. |
+| [A dirty checkout got a clean version](../git-answers-were-derived.md) | Each of git's commands gives its own answer. |
+| [Settings of git's gave false answers](../git-settings-passed-for-harmless.md) | The list is of the harmless ones. |
+| [A submodule's other branches were uploaded](../submodule-status-leaks.md) | Such a description is withheld. |
+| [A project found no tags and no hooks in `.git`](../git-had-no-tags.md) | They have their true names, or the listing fails. |
