@@ -38,13 +38,17 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 	for i, place := range asked {
 		digests[i] = question.Blobs[place].Digest
 	}
+	sizeOf := s.size
+	if question.ReadBack {
+		sizeOf = s.verify
+	}
 	lookBy := func(by measure) look {
 		return func(ctx context.Context, i int, o object) (bool, error) {
 			var size int64
 			var err error
 			if question.Keep {
 				size, err = s.stamp(ctx, o, by, question.Blobs[asked[i]].Period, question.Leaves)
-			} else if size, err = s.size(ctx, o, by); size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
+			} else if size, err = sizeOf(ctx, o, by); size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
 				// A build from before a restore may be about to report it,
 				// and the other cluster may delete it at any time.
 				_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
@@ -95,11 +99,11 @@ func (s *Store) hasMark(ctx context.Context, tree content.Stamp) (bool, error) {
 	if s.recallMark(tree) {
 		return true, nil
 	}
-	length, err := s.length(ctx, s.markKey(tree))
-	if length >= 0 {
+	marked, err := s.shows(ctx, s.markKey(tree))
+	if marked {
 		s.sawMark(tree)
 	}
-	return length >= 0, err
+	return marked, err
 }
 
 // Verify implements storage.Store.

@@ -81,8 +81,8 @@ func (s *Store) KeepClaim(ctx context.Context) { repeat(ctx, checkInterval, s.ch
 func (s *Store) checkClaim(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
-	if length, err := s.length(ctx, s.claimsPrefix()+s.claim.name); err == nil {
-		_ = s.writeClaim(ctx, content.Period(s.period.Load()), length < 0) // the next call tries again
+	if there, err := s.shows(ctx, s.claimsPrefix()+s.claim.name); err == nil {
+		_ = s.writeClaim(ctx, content.Period(s.period.Load()), !there) // the next call tries again
 	}
 }
 

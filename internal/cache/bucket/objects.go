@@ -19,9 +19,6 @@ var errNoLength = errors.New("the bucket's answer has no Content-Length")
 
 func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
-// isArchived reports an object that has been moved to a class of storage from which it cannot be read.
-func isArchived(err error) bool { return minio.ToErrorResponse(err).Code == "InvalidObjectState" }
-
 func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest) error {
 	var written minio.UploadInfo
 	err := s.writing.do(ctx, func() (err error) {
@@ -56,6 +53,15 @@ func (s *Store) length(ctx context.Context, key string) (int64, error) {
 	})
 }
 
+// shows reports whether an object that any node can write again is likely there. One that cannot be read is not.
+func (s *Store) shows(ctx context.Context, key string) (bool, error) {
+	length, err := s.length(ctx, key)
+	if errors.Is(err, storage.ErrUnread) {
+		return false, nil
+	}
+	return length >= 0, err
+}
+
 // sureLength is length by a GET, whose 404 is the bucket's own word. It costs more if the object is there.
 func (s *Store) sureLength(ctx context.Context, key string) (int64, error) {
 	return s.lengthBy(ctx, func() (minio.ObjectInfo, error) {
@@ -69,15 +75,13 @@ func (s *Store) sureLength(ctx context.Context, key string) (int64, error) {
 
 func (s *Store) lengthBy(ctx context.Context, request func() (minio.ObjectInfo, error)) (int64, error) {
 	var info minio.ObjectInfo
-	err := s.reading.do(ctx, func() (err error) {
+	err := s.readObject(ctx, func() (err error) {
 		info, err = request()
 		return err
 	})
 	switch {
 	case isAbsent(err):
 		return -1, nil
-	case isArchived(err):
-		return -1, storage.ErrUnread
 	case err != nil:
 		return -1, err
 	case info.Size < 0:

@@ -44,12 +44,12 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 // failed checksum in no other way, but they answer just so while one of their own servers is out of reach.
 const rotTries = 4
 
-// get returns nil if the answer has another length, and storage.ErrUnread if it keeps breaking off or is archived.
+// get returns nil if the answer has another length, and storage.ErrUnread if it keeps breaking off or is refused.
 func (s *Store) get(
 	ctx context.Context, key string, options minio.GetObjectOptions, length int64,
 ) (frame []byte, err error) {
 	for range rotTries {
-		err = s.reading.do(ctx, func() error {
+		err = s.readObject(ctx, func() error {
 			body, info, _, err := s.s3.GetObject(ctx, s.place.Name, key, options)
 			if err != nil {
 				return err
@@ -64,9 +64,7 @@ func (s *Store) get(
 			_, err = io.ReadFull(body, frame)
 			return err
 		})
-		if isArchived(err) {
-			break
-		} else if !errors.Is(err, io.ErrUnexpectedEOF) {
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
 			return frame, err
 		}
 	}
@@ -92,13 +90,7 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 		s.saw(o, -1, false)
 		return nil, nil
 	case errors.Is(err, storage.ErrUnread):
-		isNew := s.suspect(o)
-		if s.DamagedCount() <= maxUnreadNotes {
-			s.accuse(ctx, o)
-		}
-		if isNew {
-			slog.Error("the bucket has an object, and cannot read it: if that lasts, delete it", "key", s.blobKey(o))
-		}
+		s.noteUnread(ctx, o)
 		return nil, err
 	case err != nil && minio.ToErrorResponse(err).Code != minio.InvalidRange:
 		return nil, err

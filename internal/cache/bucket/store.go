@@ -142,6 +142,8 @@ func Check(ctx context.Context, settings cluster.Bucket) error {
 	return err
 }
 
+func (s *Store) formatKey() string { return path.Join(s.place.Prefix, "format") }
+
 // checkFormat proves that the bucket is there. The 404 of a HEAD has no body, so a missing
 // object looks just like a missing bucket, or a proxy that has lost its way.
 func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
@@ -150,7 +152,7 @@ func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 	if err := s.checkAnchor(ctx); err != nil {
 		return err
 	}
-	key := path.Join(s.place.Prefix, "format")
+	key := s.formatKey()
 	var info minio.ObjectInfo
 	stat := func() (err error) {
 		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -98,6 +99,13 @@ func (t *throttle) note(refused bool) time.Duration {
 	t.window = max(t.window/narrowing, minWindow)
 	pause := min(max(time.Since(t.refusing)/2, minPause), maxPause)
 	return pause/2 + rand.N(pause/2)
+}
+
+// forgive takes back refusals that were no sign of overload.
+func (t *throttle) forgive(refusals int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.window = min(t.window*math.Pow(narrowing, float64(refusals)), maxWindow)
 }
 
 // release gives back a slot, and as many of the withheld ones as the window allows.

@@ -19,6 +19,9 @@ const chunksInTurn = 4
 // statedSize returns the size that an object's length gives its blob, or -1 if there is none.
 func (s *Store) statedSize(ctx context.Context, o object, by measure) (int64, error) {
 	length, err := by(ctx, s.blobKey(o))
+	if errors.Is(err, storage.ErrUnread) {
+		s.noteUnread(ctx, o)
+	}
 	if err != nil {
 		return -1, err
 	}

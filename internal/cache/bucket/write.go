@@ -53,8 +53,8 @@ func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
 // turns, so that a crowd of them outlasts its callers' patience.
 func (s *Store) ensure(ctx context.Context, key string) error {
 	_, err, _ := s.writes.Do(key, func() (any, error) {
-		length, err := s.length(ctx, key)
-		if length < 0 && err == nil {
+		there, err := s.shows(ctx, key)
+		if !there && err == nil {
 			err = s.put(ctx, key, nil, content.Empty.Digest)
 		}
 		return nil, err

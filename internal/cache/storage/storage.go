@@ -87,6 +87,8 @@ type Question struct {
 	Marked bool
 	// Reading says that the asker only wants the bytes, so a copy counts though it may not outlast a loss of power.
 	Reading bool
+	// ReadBack goes with Reading, and is for a bucket. A copy then counts only once all its bytes have just been read.
+	ReadBack bool
 	// Early, if not nil, goes with Reading. A copy then counts whatever its stamp, and Early[i] is set if that is too early.
 	Early []bool
 	// Uploading says that the asker has the bytes, so a wrong no costs only a write.
