@@ -82,9 +82,10 @@ type ClusterOutlook struct {
 	Roots         []*NamedNode      `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`      // the pinned directories, by the name of the pin
 	Revocations   map[string]uint64 `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Term          uint64            `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	Lists         []byte            `protobuf:"bytes,7,opt,name=lists,proto3" json:"lists,omitempty"`       // stands for all of the roots and the revocations
-	Amends        bool              `protobuf:"varint,8,opt,name=amends,proto3" json:"amends,omitempty"`    // those two have only what differs from the request's lists
-	Unpinned      [][]byte          `protobuf:"bytes,9,rep,name=unpinned,proto3" json:"unpinned,omitempty"` // with amends, the names of the roots that have gone
+	Lists         []byte            `protobuf:"bytes,7,opt,name=lists,proto3" json:"lists,omitempty"`                                          // stands for all of the roots and the revocations
+	Amends        bool              `protobuf:"varint,8,opt,name=amends,proto3" json:"amends,omitempty"`                                       // those two have only what differs from the request's lists
+	Unpinned      [][]byte          `protobuf:"bytes,9,rep,name=unpinned,proto3" json:"unpinned,omitempty"`                                    // with amends, the names of the roots that have gone
+	MayHaveBucket bool              `protobuf:"varint,10,opt,name=may_have_bucket,json=mayHaveBucket,proto3" json:"may_have_bucket,omitempty"` // no cache node has said that it keeps blobs on its disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +181,13 @@ func (x *ClusterOutlook) GetUnpinned() [][]byte {
 		return x.Unpinned
 	}
 	return nil
+}
+
+func (x *ClusterOutlook) GetMayHaveBucket() bool {
+	if x != nil {
+		return x.MayHaveBucket
+	}
+	return false
 }
 
 type FindActionsRequest struct {
@@ -691,7 +699,7 @@ const file_gateway_proto_rawDesc = "" +
 	"work.proto\"@\n" +
 	"\x0eOutlookRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05lists\x18\x02 \x01(\fR\x05lists\"\x8a\x03\n" +
+	"\x05lists\x18\x02 \x01(\fR\x05lists\"\xb2\x03\n" +
 	"\x0eClusterOutlook\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\fR\x05epoch\x120\n" +
 	"\x06images\x18\x02 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\x12\x18\n" +
@@ -701,7 +709,9 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05lists\x18\a \x01(\fR\x05lists\x12\x16\n" +
 	"\x06amends\x18\b \x01(\bR\x06amends\x12\x1a\n" +
-	"\bunpinned\x18\t \x03(\fR\bunpinned\x1a>\n" +
+	"\bunpinned\x18\t \x03(\fR\bunpinned\x12&\n" +
+	"\x0fmay_have_bucket\x18\n" +
+	" \x01(\bR\rmayHaveBucket\x1a>\n" +
 	"\x10RevocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
