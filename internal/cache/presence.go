@@ -30,9 +30,11 @@ func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, 
 			refs, places = append(refs, content.Ref{Digest: digest}), append(places, i)
 		}
 	}
-	doubted := content.PresumptionOf(ctx) != nil
-	how := scrutinyOf(ctx)
-	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs, doubted: doubted}, how)
+	q, how := question[int64]{goal: quorum.Find, refs: refs, doubted: content.PresumptionOf(ctx) != nil}, scrutinyOf(ctx)
+	if how.verify = content.ReadsBack(ctx); how.verify { // a second node would read the same objects
+		q.doubted, q.grace = false, bucketGrace
+	}
+	outcomes, err := askInBatches(ctx, c, q, how)
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,8 @@ type question[T any] struct {
 	doubted bool
 	// glancing has a Check take one owner's word.
 	glancing bool
+	// grace is how long a request may take before it can be overdue.
+	grace time.Duration
 	// weight returns the bytes in memory that one blob adds to a request. It may be nil.
 	weight func(content.Ref) int64
 	// ask puts the question to f.node, for f.Blobs. It may outlive the round.
@@ -244,7 +246,7 @@ func (r *round[T]) launch(request quorum.Request) {
 			f.weight += r.weight(r.refs[blob])
 		}
 	}
-	if f.goal = r.goal; r.goal == quorum.WriteOnce {
+	if f.goal, f.grace = r.goal, r.grace; r.goal == quorum.WriteOnce {
 		f.grace = bucketGrace
 	}
 	if f.readBytes() > freeBytes {

@@ -22,3 +22,14 @@ func Replacing(ctx context.Context) context.Context {
 
 // Replaces reports whether a call is one of those.
 func Replaces(ctx context.Context) bool { return ctx.Value(replacingKey{}) != nil }
+
+type readingBackKey struct{}
+
+// ReadingBack returns a context in which Sizes counts a bucket's object only once all its bytes have just been read.
+// A bucket has the only copy, and tells nobody of rot.
+func ReadingBack(ctx context.Context) context.Context {
+	return context.WithValue(ctx, readingBackKey{}, true)
+}
+
+// ReadsBack reports whether a call is one of those.
+func ReadsBack(ctx context.Context) bool { return ctx.Value(readingBackKey{}) != nil }

@@ -43,17 +43,19 @@ type Request struct {
 	Recipe            content.Ref
 	Target            *string // nil: every output
 	Check             bool
-	KeepGoing         bool                      // with all that does not depend on a failure
-	AcceptedIndex     uint64                    // entries after this one were run while the build waited
-	LapsedIndex       uint64                    // of the last lapse that it caused, or 0
-	Period            content.Period            // of its acceptance
-	Brief, AllStamped bool                      // as in retain.Retention
-	Restored          bool                      // it was accepted by another cluster
-	Images            map[string]content.Digest // by platform
-	AuditShare        float64                   // of its hits, to offer in Result.Audits
-	ReportedFailures  map[step.ID]bool          // steps whose failure a client has heard of
-	HeedsLapseMark    bool                      // see step.LapseMark
-	OutputRoutes      map[string]string         // of a guess: see graph.Config
+	KeepGoing         bool           // with all that does not depend on a failure
+	AcceptedIndex     uint64         // entries after this one were run while the build waited
+	LapsedIndex       uint64         // of the last lapse that it caused, or 0
+	Period            content.Period // of its acceptance
+	Brief, AllStamped bool           // as in retain.Retention
+	Restored          bool           // it was accepted by another cluster
+	// MayHaveBucket says that the cache may be one, so that all that the build reports must be read back.
+	MayHaveBucket    bool
+	Images           map[string]content.Digest // by platform
+	AuditShare       float64                   // of its hits, to offer in Result.Audits
+	ReportedFailures map[step.ID]bool          // steps whose failure a client has heard of
+	HeedsLapseMark   bool                      // see step.LapseMark
+	OutputRoutes     map[string]string         // of a guess: see graph.Config
 }
 
 // RulesBefore returns the ledger index before which rules of quarantine count for the build.

@@ -32,13 +32,13 @@ func (m *Memo) retentionOf(request *Request) retain.Retention {
 		return m.untrustingRetentionOf(request)
 	}
 	retention := m.retained.RetentionOf(request.Period, request.AcceptedIndex)
-	retention.Brief, retention.AllStamped = request.Brief, request.AllStamped
+	retention.Brief, retention.AllStamped, retention.ReadsBack = request.Brief, request.AllStamped, request.MayHaveBucket
 	return retention
 }
 
 func (m *Memo) untrustingRetentionOf(request *Request) retain.Retention {
 	retention := m.retained.UntrustingRetention(request.Period)
-	retention.Brief = request.Brief
+	retention.Brief, retention.ReadsBack = request.Brief, request.MayHaveBucket
 	return retention
 }
 

@@ -142,6 +142,32 @@ func (b *blobs) retain(ctx context.Context, refs []content.Ref, mayBeNew bool) (
 	return answers, nil
 }
 
+// readBack gives a *content.MissingError for those of refs that a bucket cannot give whole just now.
+func (b *blobs) readBack(ctx context.Context, refs []content.Ref) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	digests := make([]content.Digest, len(refs))
+	for i, ref := range refs {
+		digests[i] = ref.Digest
+	}
+	sizes, err := b.store.sizes(content.ReadingBack(content.Replacing(ctx)), digests)
+	if err != nil {
+		return err
+	}
+	var bad []content.Ref
+	for i, ref := range refs {
+		if sizes[i] != ref.Size {
+			bad = append(bad, ref)
+		}
+	}
+	if len(bad) == 0 {
+		return nil
+	}
+	b.doubt(bad)
+	return &content.MissingError{Refs: bad}
+}
+
 // write makes blobs durable.
 func (b *blobs) write(ctx context.Context, all ...*content.Blob) error {
 	if slices.ContainsFunc(all, func(blob *content.Blob) bool { return blob.Size > smallBytes }) {

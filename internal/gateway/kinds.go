@@ -16,6 +16,8 @@ type product struct {
 	result *repb.ActionResult // frozen
 	// linked has the kinds of the targets of outputs that are links, by path, as far as the builder has told them.
 	linked map[string]content.Kind
+	// needs has all the blobs that the result names, if the cache may be a bucket.
+	needs []content.Ref
 }
 
 // fit returns the result for a command that declares the kinds of its outputs, as in version 2.0, or for one that

@@ -17,10 +17,13 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const hitsBytes = 512 << 20
+const (
+	hitsBytes = 512 << 20
+	refBytes  = 40
+)
 
-// results turns what builders have stored into ActionResults. It gives none before all that it names is stamped.
-// Where some of that is gone, its error is a *content.MissingError.
+// results turns what builders have stored into ActionResults. It gives none before all that it names is stamped,
+// and in a bucket read back. Where some of that is gone, its error is a *content.MissingError.
 type results struct {
 	blobs *blobs
 	finds *joiner[identity, *wire.FoundAction]
@@ -33,7 +36,7 @@ type hit struct {
 }
 
 func (h hit) weigh() int64 {
-	bytes := weigh(h.result)
+	bytes := weigh(h.result) + int64(cap(h.needs))*refBytes
 	for path := range h.linked {
 		bytes += int64(slotBytes/2 + len(path))
 	}
@@ -59,7 +62,9 @@ func (r *results) lookUp(ctx context.Context, ids ...identity) (finding, error) 
 	epoch := r.blobs.lookout.epoch.Load()
 	for _, id := range ids {
 		if known, ok := r.hits.Get(id.ID); ok && known.epoch == epoch {
-			return finding{identity: id, product: known.product}, nil
+			if err := r.blobs.readBack(ctx, known.needs); !isMissing(err) {
+				return finding{identity: id, product: known.product}, err
+			}
 		}
 	}
 	var next uint32
@@ -127,8 +132,15 @@ func (r *results) assemble(
 	} else if len(missing) > 0 {
 		return nil, &content.MissingError{Refs: missing}
 	}
-	frozen, err := freeze(a.ActionResult)
-	return &product{frozen, a.linked}, err
+	made := &product{linked: a.linked}
+	if r.blobs.lookout.now().GetMayHaveBucket() {
+		made.needs = a.needs
+	}
+	if err := r.blobs.readBack(ctx, made.needs); err != nil {
+		return nil, err
+	}
+	made.result, err = freeze(a.ActionResult)
+	return made, err
 }
 
 // freeze returns a message that is sent as result is, but whose fields cannot be read. It is one piece of memory for

@@ -33,7 +33,7 @@ func TestBlobsAndResultsWeighWhatTheyKeep(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return hit{product: &product{frozen, linked}}
+		return hit{product: &product{result: frozen, linked: linked}}
 	})
 }
 

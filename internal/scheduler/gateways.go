@@ -97,7 +97,7 @@ func (g *gateways) list() (nodes []*wire.NodeStatus, addresses []string) {
 
 // Outlook implements wire.ActionsServer.
 func (a actions) Outlook(ctx context.Context, request *wire.OutlookRequest) (*wire.ClusterOutlook, error) {
-	outlook := new(wire.ClusterOutlook)
+	outlook := &wire.ClusterOutlook{MayHaveBucket: a.s.mayHaveBucket()}
 	return outlook, a.s.lead(ctx, func(ctx context.Context, t *term) (err error) {
 		if t.gateways.promise(); request.GetAddress() != "" {
 			t.gateways.hear(rpc.Caller(ctx).Name, request.GetAddress())

@@ -79,7 +79,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	if err := n.awaitBucket(ctx); err != nil {
 		return nil, err
 	}
-	if request.GetVerify() { // first, since it may take longer than a receipt counts
+	if request.GetVerify() && request.GetReceipt() { // first, since it may take longer than a receipt counts
 		if err := n.blobs.Verify(ctx, asked); err != nil {
 			return nil, toStatus(err)
 		}
@@ -89,6 +89,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		Blobs: asked, Marked: request.GetMarked(), Uploading: request.GetUploading(),
 		Reading: !request.GetReceipt() && len(request.GetStamps()) == 0,
 	}
+	question.ReadBack = question.Reading && request.GetVerify()
 	askForStamp := func() content.Period {
 		period, stamp := n.stampFor(request.GetBackdate())
 		for i := range asked {

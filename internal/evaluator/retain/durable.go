@@ -18,14 +18,15 @@ const alwaysVerified = 256
 
 const bytesPerListedBlob = 128
 
-// afterAFew is known, once it has been asked about alwaysVerified blobs. Until then it knows none.
-func afterAFew(known func(*content.Node) bool) func(*content.Node) bool {
+// afterAFew is known, once it has been asked about alwaysVerified blobs. Until then it knows none, and never does
+// for a build that reads back.
+func (k *Keeper) afterAFew(known func(*content.Node) bool) func(*content.Node) bool {
 	asked := int64(0)
 	return func(node *content.Node) bool {
 		if asked++; node.Kind == content.KindDirectory {
 			asked += node.Size / bytesPerListedBlob
 		}
-		return asked > alwaysVerified && known(node)
+		return asked > alwaysVerified && !k.retention.ReadsBack && known(node)
 	}
 }
 
@@ -47,13 +48,13 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 		}
 	}
 	epoch := k.memo.graphs.Epoch()
-	tree, err := k.explore(ctx, nodes, walk{known: afterAFew(func(node *content.Node) bool {
+	tree, err := k.explore(ctx, nodes, walk{known: k.afterAFew(func(node *content.Node) bool {
 		return k.isVerified(keyOf(node.Digest, node.Kind), epoch)
 	})})
 	if err != nil {
 		return err
 	}
-	absent, err := k.absent(ctx, slices.Concat(tree.refs, k.fewOutputs()))
+	absent, err := k.unfetchable(ctx, tree.refs, k.fewOutputs())
 	if err != nil {
 		return err
 	}
@@ -65,6 +66,32 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 	}
 	tree.eachKey(func(_ content.Ref, key content.Digest) { k.noteVerified(key, epoch) })
 	return nil
+}
+
+// unfetchable is absent for blobs that the build reports, and for others, which are never read back.
+func (k *Keeper) unfetchable(ctx context.Context, reported, others []content.Ref) ([]content.Ref, error) {
+	if !k.retention.ReadsBack {
+		return k.absent(ctx, slices.Concat(reported, others))
+	}
+	bad, err := k.absent(content.ReadingBack(ctx), reported)
+	if err != nil {
+		return nil, err
+	}
+	absent, err := k.absent(ctx, without(others, reported))
+	return append(bad, absent...), err
+}
+
+// readBack has the cache read some trees, if the build calls for that. A blob is absent only once every node that
+// answers has tried it, so none of those gives a receipt for a bad one afterwards.
+func (k *Keeper) readBack(ctx context.Context, roots []content.Node) error {
+	if !k.retention.ReadsBack {
+		return nil
+	}
+	tree, err := k.explore(ctx, roots, walk{})
+	if err == nil {
+		_, err = k.unfetchable(ctx, tree.refs, nil)
+	}
+	return err
 }
 
 func (k *Keeper) isVerified(key content.Digest, epoch uint64) bool {

@@ -44,6 +44,8 @@ type Retention struct {
 	Brief bool
 	// AllStamped says that only the blobs of backdated entries can have earlier stamps than the build needs.
 	AllStamped bool
+	// ReadsBack says that the cache may have only one copy, so all that the build reports is read before it ends.
+	ReadsBack bool
 
 	stamp    content.Period // that it gives blobs; Period differs only if this is 0: see UntrustingRetention
 	accepted uint64         // the build's ledger index

@@ -31,7 +31,7 @@ func (k *Keeper) SecureReports(ctx context.Context) error {
 
 func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, err error) {
 	epoch := k.memo.graphs.Epoch()
-	known := afterAFew(func(reports *content.Node) bool {
+	known := k.afterAFew(func(reports *content.Node) bool {
 		return k.isVerified(keyOf(reports.Digest, reports.Kind), epoch) && k.isKnown(reports)
 	})
 	entries := slices.DeleteFunc(slices.Clone(k.graph.Reported), func(entry *step.Entry) bool {
@@ -46,11 +46,16 @@ func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, e
 	}
 	var unsure []*step.Entry
 	var choices []Choice
+	var roots []content.Node
 	for i, entry := range entries {
 		// If the stand-in is retained, the build has reports, whatever has become of the entry's own.
 		if other := content.Tree(standIns[i].Reports); other.Size == 0 || !known(&other) {
 			unsure, choices = append(unsure, entry), append(choices, Choice{content.Tree(entry.Reports), other})
+			roots = appendSome(roots, content.Tree(entry.Reports), other)
 		}
+	}
+	if err := k.readBack(ctx, roots); err != nil {
+		return nil, err
 	}
 	chosen, err := k.Choose(ctx, choices)
 	for i, reports := range chosen {

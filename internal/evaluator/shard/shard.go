@@ -274,13 +274,17 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 // isForeign reports whether a build may have begun under another signing key, and so in other folders of a bucket.
 // A new key takes a restart of every node, so each leader that this process meets came after all such builds.
 func (s *Shard) isForeign(record *wire.Build) bool {
-	return record.GetAcceptedIndex() <= *s.firstIndex && s.config.MayHaveBucket != nil && s.config.MayHaveBucket()
+	return record.GetAcceptedIndex() <= *s.firstIndex && s.mayHaveBucket()
+}
+
+func (s *Shard) mayHaveBucket() bool {
+	return s.config.MayHaveBucket != nil && s.config.MayHaveBucket()
 }
 
 func (s *Shard) assign(record *wire.Build) {
 	request := evaluator.RequestOf(record)
 	request.AuditShare, request.Restored = s.config.AuditShare, request.Restored || s.isForeign(record)
-	request.HeedsLapseMark = s.config.Ledger.LapsesAnyEntry()
+	request.HeedsLapseMark, request.MayHaveBucket = s.config.Ledger.LapsesAnyEntry(), s.mayHaveBucket()
 	b := s.builds[request.AcceptedIndex]
 	if b != nil && b.request.LapsedIndex != request.LapsedIndex { // the order to drop it was lost with a leader
 		s.drop(b)
