@@ -44,4 +44,6 @@
 | [A cache node with the wrong bucket could stay in service](../wrong-bucket-unnoticed.md) | It asks until a peer agrees, and `add-cache` compares too. |
 | [A slow write to a bucket seemed stalled](../slow-bucket-writes.md) | The kernel held what seemed sent. |
 | [A new key left a build's files in the old folders](../new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
-| [A hit reports an object that has rotted in the bucket](../rot-in-a-bucket.md) | no fix is possible |
+| [A hit reported an object that was bad in the bucket](../rot-in-a-bucket.md) | All that a success reports is read back first. |
+| [An object that rotted in MinIO was never made again](../refusal-hides-rot.md) | Its refusals passed for overload. |
+| [One slow blob held up all small reads of a gateway](../slow-blob-holds-a-lane.md) | A late round gives up its lane. |
