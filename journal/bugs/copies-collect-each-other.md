@@ -15,4 +15,4 @@ It notes those in its directory, and deletes one when its node has restarted or 
 
 **Rejected.** A lease: a stopped original still needs its objects. Folders of the copy's own: nodes of 0.8 would not collect them, and the nodes would have to agree that they are a copy.
 
-**Limit.** Nodes of 0.8 neither make nor heed claims. A disk image that runs while its original is stopped [cannot be told from a restart](image-collects-the-bucket.md).
+**Limit.** Nodes of 0.8 neither make nor heed claims. A disk image that runs while its original is stopped [is told by its machine](image-collects-the-bucket.md).

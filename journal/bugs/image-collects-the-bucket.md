@@ -1,9 +1,20 @@
-# An image of a stopped cluster collects its original's objects
+# An image of a stopped cluster collected its original's objects
 
-**How it shows.** Images of all of a cluster's disks are started on its bucket, while it is stopped. They delete what they no longer need, though the original has pinned it.
+**How it showed.** Images of all of a cluster's disks were started on its bucket, while it was stopped. They deleted what they no longer needed, though the original had pinned it.
 
 **Found by.** The author of [claims](copies-collect-each-other.md), by reading.
 
-**Why no design mends it.** The image has the same bytes and inodes as the original, and sees the same bucket. Its machines may differ, but so do those of an original whose disks were attached elsewhere. So it must act as the restarted original would, which must collect. Give an image a copy of the bucket.
+**Cause.** An image has the bytes and inodes of its original. So its cache nodes took the original's claims for their own, and deleted them.
 
-**Test.** `TestAnImageOfAStoppedClusterCollectsNothingOfItsOriginals` is expected to fail.
+**A wrong guess.** This was listed as having no fix, since an original whose disks were attached elsewhere looks the same, and must collect. But it need not collect its old folders: a cluster whose directories were moved already keeps them until an operator deletes its claims.
+
+**Fix.** A node's note of its bucket, now of version 2, has signs of its machine: the machine id, the firmware's UUID, and the permanent addresses of its network cards. If one differs, the node forgets the claims that it knew, as a copy does. It no longer takes the ledger's word for its last claim either, since the ledger may be an image too.
+A node that has moved alone loses nothing, because its peers delete its last claim.
+
+**Rejected.** Host names and IP addresses. A container gets new ones at each start, and every full stop would then leave folders behind.
+
+**Tests.** `TestAnImageOfAStoppedClusterCollectsNothingOfItsOriginals` and `TestWhichMachinesDiffer`. The first used to restart the same cluster on the same machine, which no right program could pass. It now gives the cache nodes another machine id.
+
+**Cost.** If all cache nodes change machines at one stop, the folders of that moment stay until an operator deletes the claims that the logs name. Release 0.10 takes the new note for a damaged one, so a node that goes back to it forgets its claims too.
+
+**Limit.** An image is still taken for its original if one of its cache nodes shows no other sign, as with a snapshot of a volume that is mounted on the same machine, or has an empty directory. It then has all that the restarted original has, and that must collect. An image from before a node's first start with this release has no signs to compare.

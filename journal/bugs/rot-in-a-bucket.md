@@ -27,4 +27,4 @@ The times are medians of three on MinIO, on three processors of a busy machine, 
 | 3,000 small files | 15 | 6,146 | 0.04 s | 1.3 s |
 | 100 MB | not counted | not counted | 0.04 s | 0.19 s |
 
-**Limit.** An object can still rot after the build. Nobody then gets wrong bytes, and the same build makes it again.
+**Limit.** An object can still rot after the build. Nobody then gets wrong bytes, and the same build makes it again. If an output is a source that the bucket cannot read, the build waits a minute for it before its client sends it again.

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"crypto/rand"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -82,18 +83,28 @@ func TestNoClaimOutlastsTheLossOfAllCacheDirectories(t *testing.T) {
 	}
 }
 
-// An image has even the inodes of its original. So the directory itself plays the image here.
+// An image has even the inodes of its original. So the directories themselves play the image, on another machine.
 func TestAnImageOfAStoppedClusterCollectsNothingOfItsOriginals(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownLimit(t, "image-collects-the-bucket", "the original's pinned file is gone")
+	if id, _ := os.ReadFile("/etc/machine-id"); len(id) == 0 {
+		testkit.Lacks(t, "a machine id")
+	}
 	server := buckettest.Start(t)
-	cluster := harness.Up(t, bucketFlags(server, "farm", "--schedulers=1", "--caches=1", "--builders=0")...)
+	cluster := harness.Up(t, bucketFlags(server, "farm", "--schedulers=1", "--caches=2", "--builders=0")...)
 	w := cluster.Workspace(t)
 	reference := strings.TrimSpace(w.Quarry("put", w.Write("file", "text")).Expect(t, 0).Stdout)
 	w.Quarry("pin", "release", reference).Expect(t, 0)
-	cluster.Process().Terminate()
+	cluster.Dismiss(t)
 
-	cluster.Resume(t, "--retention=5s")
+	w.Write("machine-id", strings.Repeat("1", 32))
+	elsewhere := []string{"unshare", "-rm", "sh", "-ec", `mount --bind "$0/machine-id" /etc/machine-id; exec "$@"`, w.Dir}
+	cluster.Configure(t, cluster.Role("scheduler")[0], map[string]any{"retention": "5s"})
+	for _, node := range cluster.Role("cache") {
+		node.Argv = slices.Concat(elsewhere, node.Argv)
+		node.Restart(t)
+	}
+	cluster.Role("scheduler")[0].Restart(t)
+	cluster.AwaitSynced(t)
 	w.Quarry("unpin", "release").Expect(t, 0)
 	for range 2 { // the first may be seen before it has come to the oldest folder
 		awaitBucketCollection(t, w, server)

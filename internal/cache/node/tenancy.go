@@ -24,7 +24,7 @@ import (
 const (
 	// tenancyFile lies beside ownerFile, for the same reason.
 	tenancyFile    = "bucket.json"
-	tenancyVersion = 1
+	tenancyVersion = 2
 	// meetingRest is the pause between two questions about the peers' claims.
 	meetingRest = time.Second
 )
@@ -49,7 +49,11 @@ type tenancyNote struct {
 	// Veteran says that the directory has served a bucket whose anchor it does not know: under 0.8, or before this
 	// note was damaged.
 	Veteran bool `json:"veteran,omitzero"`
-	// Disk tells the directory from a copy, to which the claims below are another cluster's.
+	// Imaged says that the directory has been on another machine. It may be an image, and the ledger too.
+	Imaged bool `json:"imaged,omitzero"`
+	// Disk and Machine tell the directory from a copy and an image, to which the claims below are another cluster's.
+	// If only this node has moved, its peers still know its last claim, and delete it.
+	Machine  machineSigns      `json:"machine,omitzero"`
 	Disk     string            `json:"disk"`
 	Claims   map[string]string `json:"claims"` // the latest of each node
 	Ended    []string          `json:"ended"`  // earlier ones, which are yet to be deleted
@@ -75,11 +79,14 @@ func openTenancy(
 	}
 	if json.Unmarshal(data, &t.note) != nil || t.note.sum() != t.note.Checksum {
 		_, unowned := files.Stat(files.PathJoin(t.dir, ownerFile))
-		t.note = tenancyNote{Version: tenancyVersion, Veteran: unowned == nil}
+		t.note = tenancyNote{Veteran: unowned == nil}
 	}
-	if disk := machine.Identify(t.dir); t.note.Claims == nil || t.note.Disk != disk {
-		t.note.Disk, t.note.Claims, t.note.Ended = disk, map[string]string{}, nil
+	disk, signs := machine.Identify(t.dir), readMachineSigns("/")
+	imaged := t.note.Machine.differ(signs)
+	if t.note.Claims == nil || t.note.Disk != disk || imaged {
+		t.note.Claims, t.note.Ended = map[string]string{}, nil
 	}
+	t.note.Version, t.note.Disk, t.note.Machine, t.note.Imaged = tenancyVersion, disk, signs, t.note.Imaged || imaged
 	if err := store.Moor(ctx, t.note.Anchor); errors.Is(err, bucket.ErrNoAnchor) {
 		return nil, t.wrongBucket()
 	} else if err != nil {
@@ -149,7 +156,7 @@ func (t *tenancy) hear(claims map[string]string) (ended []string) {
 func (t *tenancy) end(claim string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !slices.Contains(t.note.Ended, claim) {
+	if !t.note.Imaged && !slices.Contains(t.note.Ended, claim) {
 		t.note.Ended = append(t.note.Ended, claim)
 		t.save()
 	}
@@ -163,7 +170,7 @@ func (t *tenancy) forget(count int) {
 	t.save()
 }
 
-// mayCollect is false for a while after claims were deleted. An image of a whole disk cannot be told from its
+// mayCollect is false for a while after claims were deleted. An image of a whole disk may pass for its
 // original, so their nodes may still run, and will then put them back.
 func (t *tenancy) mayCollect() bool {
 	from := t.quietFrom.Load()
