@@ -46,9 +46,9 @@ func onFakeClock(t *testing.T, test func(*testing.T, *fake, *Store)) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := &fake{}
 		s := unproven(t, "http://fake.invalid/bkt", bucket)
+		defer s.seen.StopAllGoroutines()
+		defer s.marks.StopAllGoroutines()
 		test(t, bucket, s)
-		s.seen.StopAllGoroutines()
-		s.marks.StopAllGoroutines()
 	})
 }
 

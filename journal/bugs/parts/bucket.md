@@ -37,7 +37,7 @@
 | [A cache node that began past its bucket's quota never got an anchor](../no-anchor-past-the-quota.md) | It shares one, or makes it late. |
 | [One stalled answer of a bucket failed a build](../stalled-reads-of-a-bucket.md) | A silent read is made again after 10 s. |
 | [A large pin's own copies keep a bucket past its quota](../pins-copies-fill-a-bucket.md) | Open. Each renewal is a copy |
-| [A pinned directory that the bucket cannot read stops collection](../unreadable-pin-stops-collection.md) | open |
+| [A pinned directory that the bucket could not read stopped collection](../unreadable-pin-stops-collection.md) | It keeps only the folders of its last renewal. |
 | [`add-scheduler` failed on a bucket](../scheduler-beside-a-bucket.md) | It copied a cache node's setting. |
 | [A copy collected the original's bucket](../copy-collects-the-bucket.md) | With a bucket, `up` lets no copy elect by itself. |
 | [A restore dropped the bucket](../restore-drops-the-bucket.md) | It set aside the record that guards against that. |
