@@ -306,7 +306,7 @@ type HasRequest struct {
 	Digests   []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Receipt   bool                   `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`     // the answer will be relied on, so it needs an incarnation
 	Marked    bool                   `protobuf:"varint,3,opt,name=marked,proto3" json:"marked,omitempty"`       // count only trees that are marked as whole
-	Verify    bool                   `protobuf:"varint,4,opt,name=verify,proto3" json:"verify,omitempty"`       // read the bytes back first. Without `receipt`, a node does so only if it has a bucket
+	Verify    bool                   `protobuf:"varint,4,opt,name=verify,proto3" json:"verify,omitempty"`       // read the bytes back first
 	Uploading bool                   `protobuf:"varint,5,opt,name=uploading,proto3" json:"uploading,omitempty"` // the asker has the bytes, so a wrong no costs only a write
 	// Without `receipt`: for each blob, the earliest stamp that counts. Empty: any.
 	Stamps []uint32 `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`

@@ -79,7 +79,9 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	if err := n.awaitBucket(ctx); err != nil {
 		return nil, err
 	}
-	if request.GetVerify() && request.GetReceipt() { // first, since it may take longer than a receipt counts
+	reading := !request.GetReceipt() && len(request.GetStamps()) == 0
+	readBack := request.GetVerify() && reading && n.bucket != nil
+	if request.GetVerify() && !readBack { // first, since it may take longer than a receipt counts
 		if err := n.blobs.Verify(ctx, asked); err != nil {
 			return nil, toStatus(err)
 		}
@@ -87,9 +89,8 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	response := &wire.HasResponse{}
 	question := storage.Question{
 		Blobs: asked, Marked: request.GetMarked(), Uploading: request.GetUploading(),
-		Reading: !request.GetReceipt() && len(request.GetStamps()) == 0,
+		Reading: reading, ReadBack: readBack,
 	}
-	question.ReadBack = question.Reading && request.GetVerify()
 	askForStamp := func() content.Period {
 		period, stamp := n.stampFor(request.GetBackdate())
 		for i := range asked {
