@@ -129,7 +129,7 @@ func (t *term) collectAround(node cluster.Member, pins []*wire.Pin, ends renewal
 	return cmp.Or(err, unnamed)
 }
 
-// A hastyStore fails at the first sign of a miss, since the proof would take a minute for an object that cannot be read.
+// A hastyStore fails at the first sign of a miss, whose proof takes a minute if the object cannot be read.
 type hastyStore struct{ content.Store }
 
 func (s hastyStore) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {

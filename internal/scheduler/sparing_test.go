@@ -11,7 +11,9 @@ func TestAPinKeepsEachFolderThatItsRenewalMayHaveWritten(t *testing.T) {
 	size := new(int64(1))
 	stored, renewed := &wire.Pin{Index: 1, Period: 5, Size: size}, &wire.Pin{Index: 1, Period: 9, Size: size}
 	unbounded := []*wire.Pin{
-		{Index: 2, Period: 5, Size: size, Build: "id"}, {Index: 3, Period: 5}, {Index: 4, Period: 5, Size: size, Lost: true},
+		{Index: 2, Period: 5, Size: size, Build: "id"},
+		{Index: 3, Period: 5},
+		{Index: 4, Period: 5, Size: size, Lost: true},
 	}
 	pins := append([]*wire.Pin{stored}, unbounded...)
 	ends := renewalEnds(nil).after(pins, 7).after(pins, 20)

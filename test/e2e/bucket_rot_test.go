@@ -53,7 +53,8 @@ func TestAHitMakesAgainEachBadFileOfItsOutputsAndReports(t *testing.T) {
 	})
 	w := harness.Up(t, "--schedulers=1", "--caches=3", "--builders=1",
 		"--bucket", bucket, "--bucket-credentials", server.CredentialsFile).Workspace(t)
-	many := shell("mkdir -p out/a out/b; for i in $(seq 300); do echo $i >out/a/$i; done; echo deep >out/b/f; echo passed >log", nil)
+	many := shell("mkdir -p out/a out/b; for i in $(seq 300); do echo $i >out/a/$i; done; "+
+		"echo deep >out/b/f; echo passed >log", nil)
 	many.Reports = names{"log": "log"}
 	file := w.WriteRecipe("build.json", only(many))
 	w.Build(file, "--retain=1d")

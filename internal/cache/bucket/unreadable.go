@@ -21,7 +21,7 @@ const (
 	loneRefusals = 8
 )
 
-// readObject makes a request that reads one object. It returns storage.ErrUnread if the bucket serves others, but not that.
+// readObject makes a request that reads one object. It returns storage.ErrUnread if the bucket serves only others.
 func (s *Store) readObject(ctx context.Context, request func() error) error {
 	refusals, lone := 0, 0
 	err := s.reading.do(ctx, func() error {

@@ -24,9 +24,9 @@ type refusal struct {
 }
 
 var refusals = map[string]refusal{
-	"rotten bytes in MinIO":    {[]string{http.MethodGet}, http.StatusServiceUnavailable, "SlowDownRead"},
-	"rotten metadata in MinIO": {[]string{http.MethodGet, http.MethodHead}, http.StatusInternalServerError, "InternalError"},
-	"a lost key of encryption": {[]string{http.MethodGet}, http.StatusForbidden, "AccessDenied"},
+	"rotten bytes in MinIO":    {[]string{http.MethodGet}, 503, "SlowDownRead"},
+	"rotten metadata in MinIO": {[]string{http.MethodGet, http.MethodHead}, 500, "InternalError"},
+	"a lost key of encryption": {[]string{http.MethodGet}, 403, "AccessDenied"},
 }
 
 func (how refusal) of(key string) fault {
@@ -100,7 +100,9 @@ func TestOverloadMakesNoObjectUnread(t *testing.T) {
 			ref, data := randomBlob(100)
 			check(t, write(t, s, ref, data))
 			began, refusing := time.Now(), answering("", http.StatusServiceUnavailable, errorOf("SlowDown"))
-			bucket.fault = func(w http.ResponseWriter, r *http.Request) bool { return refuses(time.Since(began)) && refusing(w, r) }
+			bucket.fault = func(w http.ResponseWriter, r *http.Request) bool {
+				return refuses(time.Since(began)) && refusing(w, r)
+			}
 			for range 1000 {
 				if !bytes.Equal(read(t, s, ref), data) || s.Losses() > 0 {
 					t.Fatalf("%s: the object was given up", name)

@@ -12,7 +12,8 @@ func TestWhichMachinesDiffer(t *testing.T) {
 	type files = map[string]string
 	signsWith := func(changes files) machineSigns {
 		root, all := t.TempDir(), files{
-			id: "1\n", firmware: "2\n", net + "eth0/device": "", net + "eth0/addr_assign_type": "0\n", net + "eth0/address": "3\n",
+			id: "1\n", firmware: "2\n",
+			net + "eth0/device": "", net + "eth0/addr_assign_type": "0\n", net + "eth0/address": "3\n",
 		}
 		maps.Copy(all, changes)
 		for name, text := range all {
