@@ -46,7 +46,8 @@ func dialSlowly(t *testing.T, service wire.SchedulerServer) wire.SchedulerClient
 	listener, server := bufconn.Listen(slowBytesPerSecond), grpc.NewServer()
 	wire.RegisterSchedulerServer(server, service)
 	go func() { _ = server.Serve(listener) }() // It fails only once it is stopped.
-	conn, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()), rpc.HeedLines(),
+	conn, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		rpc.HeedLines(),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			conn, err := listener.DialContext(ctx)
 			return slowConn{conn}, err

@@ -33,7 +33,8 @@ func newChart(id, title, unit string, usage *wire.FarmUsage, points []*wire.Usag
 	length, highest := max(usage.GetUntil()-usage.GetSince(), 1), 0.0
 	scale := width / float64(length)
 	for _, p := range points {
-		next := column{Time: p.GetTime(), X: float64(p.GetTime()-usage.GetSince()) * scale, Width: float64(p.GetLength()) * scale}
+		next := column{Time: p.GetTime(), X: float64(p.GetTime()-usage.GetSince()) * scale}
+		next.Width = float64(p.GetLength()) * scale
 		for _, s := range all {
 			next.Values, highest = append(next.Values, s.of(p)), max(highest, s.of(p))
 		}

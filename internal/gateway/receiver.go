@@ -127,7 +127,7 @@ func (v *receiver) finish(ctx context.Context) (*content.Blob, error) {
 func (v *receiver) explain(err error) error {
 	if _, ofDisk := errors.AsType[*fs.PathError](err); ofDisk {
 		return status.Errorf(codes.ResourceExhausted, "the gateway's disk: %v", err)
-	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) { // while it waited for a decoder
+	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) { // in line for a decoder
 		return status.FromContextError(err).Err()
 	} else if err != nil {
 		return invalid("the upload of %s/%d: %v", v.Digest.Hex(), v.Size, err)

@@ -64,7 +64,7 @@ func (all *uploads) take(
 	if offset < 0 || offset > r.Size {
 		return nil, invalid("write_offset is %d, and the blob has %d bytes", offset, r.Size)
 	} else if have := u.size(ctx); offset > have { // another gateway may have told it so, or this one before it forgot
-		return nil, status.Errorf(codes.Aborted, "write_offset is %d, but this gateway has %d bytes of the upload", offset, have)
+		return nil, status.Errorf(codes.Aborted, "write_offset is %d, but this gateway has only %d bytes", offset, have)
 	}
 	u.receiver.resume(offset)
 	return u.next(), nil

@@ -26,7 +26,8 @@ func TestNoStreamOutlastsTheProtocolUnderWhichItWasOpened(t *testing.T) {
 		h.Propose(raised(version.Protocol))
 		h.settle()
 		if own.hungUp != c.ends || follower.hungUp != c.ends || (len(h.begun) == 1) != c.ends {
-			t.Errorf("%s: the evaluators' streams have ended: %t, %t; new epochs: %v", name, own.hungUp, follower.hungUp, h.begun)
+			t.Errorf("%s: the evaluators' streams have ended: %t, %t; new epochs: %v",
+				name, own.hungUp, follower.hungUp, h.begun)
 		}
 	}
 }

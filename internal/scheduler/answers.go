@@ -14,8 +14,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file bounds the answers whose size a user decides. An answer holds memory only while it is made. It then waits for
-// its reader on disk, so that a slow one holds up nobody.
+// This file bounds the answers whose size a user decides. An answer holds memory only while it is made. It then waits
+// for its reader on disk, so that a slow one holds up nobody.
 
 const (
 	// answersDivisor is the memory for the answers about whole builds, as a divisor of the heap.

@@ -44,7 +44,8 @@ func longName(batch int) []byte { return bytes.Repeat([]byte{byte(batch)}, bytes
 func askForList(t *testing.T, room answerRoom) listReader {
 	reader, dir := listReader{ctx: t.Context(), batches: make(chan *wire.StepsBatch)}, t.TempDir()
 	go func() {
-		_ = room.sendSpooled(reader.ctx, reader, dir, &wire.Progress{Total: 2_000_000}, func(add func(*wire.StepsBatch) error) (err error) {
+		huge := &wire.Progress{Total: 2_000_000}
+		_ = room.sendSpooled(reader.ctx, reader, dir, huge, func(add func(*wire.StepsBatch) error) (err error) {
 			for i := 0; i < listedBatches && err == nil; i++ {
 				err = add(&wire.StepsBatch{Steps: []*wire.StepLine{{Name: longName(i)}}})
 			}

@@ -75,7 +75,8 @@ func (s *session) finishAt(name string, offset int64, rest string) (*bytestream.
 	if err != nil {
 		return nil, err
 	}
-	_ = stream.Send(&bytestream.WriteRequest{ResourceName: name, WriteOffset: offset, Data: []byte(rest), FinishWrite: true}) // see its end
+	request := &bytestream.WriteRequest{ResourceName: name, WriteOffset: offset, Data: []byte(rest), FinishWrite: true}
+	_ = stream.Send(request) // see its end
 	return stream.CloseAndRecv()
 }
 
@@ -101,7 +102,8 @@ func TestAnUploadEndsThoughBazelAsksOneGatewayAndWritesToAnother(t *testing.T) {
 
 	header, err := proto.Marshal(&repb.RequestMetadata{ToolDetails: &repb.ToolDetails{ToolName: "bazel"}})
 	harness.Check(t, err)
-	asBazel := metadata.NewOutgoingContext(asked.ctx, metadata.Pairs("build.bazel.remote.execution.v2.requestmetadata-bin", string(header)))
+	asBazel := metadata.NewOutgoingContext(asked.ctx,
+		metadata.Pairs("build.bazel.remote.execution.v2.requestmetadata-bin", string(header)))
 	for try := range tries {
 		offset := committed(asBazel)
 		equal(t, "the first answer is the half", try > 0 || offset == size/2, true)

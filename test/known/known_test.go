@@ -1,8 +1,8 @@
 // Package known_test runs the scripts in testdata, each of which shows a bug that is still open.
 //
 // A script uses only the program in QUARRY and the documented files. It exits with 0 if all is right, with 1 for the
-// bug, and with 2 if it did not get as far as judging. With CONTROL=1 it leaves out its trigger, and passes. Files whose
-// names begin with _ are shared parts. A script goes when its bug is fixed, and a test beside the fix takes its place.
+// bug, and with 2 if it did not get as far as judging. With CONTROL=1 it leaves out its trigger, and passes. Files
+// whose names begin with _ are shared parts. A script goes when its bug is fixed, and a test beside the fix takes over.
 package known_test
 
 import (

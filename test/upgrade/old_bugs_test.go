@@ -11,8 +11,8 @@ func TestAnUpgradedClusterMendsTheBugsOfTheLastReleasesClient(t *testing.T) {
 	testkit.KnownLimit(t, "last-releases-bugs", "the ignored file was uploaded")
 	t.Parallel()
 	w := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=0").Workspace(t)
-	testkit.GitScriptIn(t, w.Path("."), `git init -q src; cd src; echo .env >.gitignore; touch a; git add .; git commit -qm a
-git sparse-checkout set --no-cone /a; echo secret >.env`)
+	testkit.GitScriptIn(t, w.Path("."), `git init -q src; cd src; echo .env >.gitignore; touch a; git add .
+git commit -qm a; git sparse-checkout set --no-cone /a; echo secret >.env`)
 	w.Program = harness.ProgramAt(t, harness.LastRelease)
 	w.Quarry("put", "src") // a refusal is right too
 	if w.Quarry("cat", harness.Digest("secret\n")).Code == 0 {

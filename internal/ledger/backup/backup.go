@@ -52,8 +52,8 @@ var newKinds = [][]byte{{disk.PrefixMirrors}}
 var clusterKey = disk.MetaKey("cluster")
 
 // A client verifies the backup that it fetches, and passes any key that begins as the protocol's does. So a mark that
-// begins so goes before the key of a kind of row that the last release lacks. The protocol itself keeps that release from
-// restoring it.
+// begins so goes before the key of a kind of row that the last release lacks. The protocol itself keeps that release
+// from restoring it.
 var (
 	newMark = disk.MetaKey("protocol 11/")
 	oldMark = disk.MetaKey("protocol/") // which releases 0.9 and 0.10 put once or twice, and the latter takes off
