@@ -35,6 +35,10 @@ A cell of a new epoch does not know. The leader then asks all builders which log
 
 Those bytes pass through the leader, so they are bounded: 32 steps of 256 KiB for a build, and 128 logs at a time. Each failed build costs one more small fact.
 
+## Reruns
+
+A tester of this change found that a step which a build ran *again*, after collection or for `--check`, gave the first run's attempts, since those are the entry's. A rerun's failed attempts are in no fact. So if the build's timings show that it ran a step whose entry is older, `logs --attempt` goes by those. `TestAStepThatIsRunAgainHasTheAttemptsOfThatRun` shows it. A failover loses them, as it lost all attempts in 0.10, and the command then gives the entry's, whose note names their builder.
+
 ## What is left
 
 A stopped step's log is on one builder until it is stored, which takes about one round trip. If that builder dies first, or stops 64 more steps that have printed something, `logs` says that it has none.

@@ -1,12 +1,13 @@
 package scheduler
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"iter"
-	"math"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,8 @@ const (
 	maxAnswers = 16
 	// maxSpooledBytes is the disk for answers that wait for their readers.
 	maxSpooledBytes = 2 << 30
+	// ledgersBytes is what those leave free for the ledger, whose disk it is.
+	ledgersBytes = 1 << 30
 
 	linesPerBatch = 1024
 	bytesPerBatch = 1 << 20
@@ -36,12 +39,13 @@ const (
 type answerRoom struct {
 	bytes                 int64
 	taken, small, spooled *semaphore.Weighted
+	disk                  vfs.FS
 }
 
 func newAnswerRoom(heap int64) answerRoom {
 	return answerRoom{
 		heap / answersDivisor, semaphore.NewWeighted(heap / answersDivisor),
-		semaphore.NewWeighted(maxAnswers), semaphore.NewWeighted(maxSpooledBytes),
+		semaphore.NewWeighted(maxAnswers), semaphore.NewWeighted(maxSpooledBytes), vfs.Default,
 	}
 }
 
@@ -61,7 +65,7 @@ func (r answerRoom) reserve(ctx, call context.Context, progress *wire.Progress) 
 }
 
 // sendSpooled has compose make a list within its room, and then sends that from a file in dir.
-// A list that finds the disk's bound reached keeps its room, so that the next ones wait.
+// A list for which the disk has no room keeps its memory, so that the next ones wait.
 func (r answerRoom) sendSpooled(
 	ctx context.Context, stream wire.Scheduler_StepsServer, dir string, progress *wire.Progress,
 	compose func(add func(*wire.StepsBatch) error) error,
@@ -70,31 +74,47 @@ func (r answerRoom) sendSpooled(
 	if err != nil {
 		return err
 	}
-	file := spool.New(dir, math.MaxInt64)
-	defer file.Close()
+	var list []byte
 	var sizes []int
-	err = compose(func(batch *wire.StepsBatch) error {
-		data, err := proto.Marshal(batch)
-		if sizes = append(sizes, len(data)); err == nil {
-			_, err = file.Write(data)
-		}
+	err = compose(func(batch *wire.StepsBatch) (err error) {
+		before := len(list)
+		list, err = proto.MarshalOptions{}.MarshalAppend(list, batch)
+		sizes = append(sizes, len(list)-before)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if r.spooled.TryAcquire(file.Size()) {
-		defer r.spooled.Release(file.Size())
-		release()
+	size := int64(len(list))
+	if size > spool.MemoryBytes && !r.diskHasRoom(dir) || !r.spooled.TryAcquire(size) {
+		return sendBatches(stream, bytes.NewReader(list), sizes)
 	}
+	defer r.spooled.Release(size)
+	file := spool.New(dir, size).Expect(size)
+	defer file.Close()
+	if _, err := file.Write(list); err != nil {
+		return err
+	}
+	list = nil // or it would stay for as long as its reader
+	release()
 	reader, err := file.Blob().Open()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	return sendBatches(stream, reader, sizes)
+}
+
+// diskHasRoom allows for all the lists that may be on their way there.
+func (r answerRoom) diskHasRoom(dir string) bool {
+	usage, err := r.disk.GetDiskUsage(dir)
+	return err == nil && usage.AvailBytes >= maxSpooledBytes+ledgersBytes
+}
+
+func sendBatches(stream wire.Scheduler_StepsServer, encoded io.Reader, sizes []int) error {
 	for _, size := range sizes {
 		batch, data := new(wire.StepsBatch), make([]byte, size)
-		if _, err := io.ReadFull(reader, data); err != nil {
+		if _, err := io.ReadFull(encoded, data); err != nil {
 			return err
 		}
 		batch.ProtoReflect().SetUnknown(data) // which is sent as it is

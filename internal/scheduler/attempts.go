@@ -124,6 +124,17 @@ func (t *term) failedAttempts(ctx context.Context, record *wire.Build, found *re
 	}), nil
 }
 
+// rerunOf returns the span of a step that a build has run again though it had an entry, or nil if none is known.
+func (t *term) rerunOf(ctx context.Context, record *wire.Build, found *resolved) *wire.Span {
+	if found.How == query.Failed || found.Entry == nil || found.Entry.Index > record.GetAcceptedIndex() {
+		return nil
+	}
+	if span, _ := t.spanOf(ctx, record.GetId(), found); span.GetState() == wire.SpanRan && span.GetTiming() != nil {
+		return span
+	}
+	return nil
+}
+
 // sendFailedAttempt answers a request for the log of one.
 func (r *logReader) sendFailedAttempt(ctx context.Context) error {
 	record, found, err := r.resolve(ctx, r.request.GetStep(), stepSearch{forLog: true})
@@ -135,13 +146,17 @@ func (r *logReader) sendFailedAttempt(ctx context.Context) error {
 		return err
 	}
 	attempts, err := r.failedAttempts(ctx, record, found)
+	failedRuns := found.FailedRuns()
+	if rerun := r.rerunOf(ctx, record, found); rerun != nil { // the entry has the first run's
+		attempts, failedRuns, err = rerun.GetFailedAttempts(), len(rerun.GetFailedAttempts()), nil
+	}
 	at := slices.IndexFunc(attempts, func(a *wire.FailedAttempt) bool { return a.GetNumber() == number })
 	switch {
-	case at < 0 && found.How != query.Unfinished && int(number) == max(found.FailedRuns(), len(attempts))+1:
+	case at < 0 && found.How != query.Unfinished && int(number) == max(failedRuns, len(attempts))+1:
 		return r.sendStored(ctx, record, found)
 	case err != nil:
 		return err
-	case at < 0 && int(number) > found.FailedRuns():
+	case at < 0 && int(number) > failedRuns:
 		return status.Errorf(codes.NotFound, "the step has had no attempt %d that has ended", number)
 	case at < 0:
 		return status.Error(codes.FailedPrecondition, "this build does not have the log of that attempt")

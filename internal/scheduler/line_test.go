@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +37,21 @@ func (r listReader) Send(sent *wire.StepsBatch) error {
 	}
 }
 
+type diskWithFree struct {
+	vfs.FS
+	bytes uint64
+}
+
+func (d diskWithFree) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.bytes}, nil
+}
+
+func roomWithFree(bytes uint64) answerRoom {
+	room := newAnswerRoom(1 << 30)
+	room.disk = diskWithFree{bytes: bytes}
+	return room
+}
+
 const listedBatches = 3
 
 func longName(batch int) []byte { return bytes.Repeat([]byte{byte(batch)}, bytesPerBatch) }
@@ -58,7 +74,7 @@ func askForList(t *testing.T, room answerRoom) listReader {
 
 func TestReadersWhoTakeNothingHoldUpNoList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		room := newAnswerRoom(1 << 30)
+		room := roomWithFree(1 << 40)
 		var readers []listReader
 		for range maxAnswers + 2 {
 			readers = append(readers, askForList(t, room))
@@ -74,19 +90,30 @@ func TestReadersWhoTakeNothingHoldUpNoList(t *testing.T) {
 }
 
 func TestPastTheDisksBoundOnlyLargeListsWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		room := newAnswerRoom(1 << 30)
-		room.spooled = semaphore.NewWeighted(bytesPerBatch)
-		askForList(t, room)
-		select {
-		case <-askForList(t, room).batches:
-			t.Error("a second list went on the disk")
-		default:
-		}
-		if _, err := room.reserve(t.Context(), t.Context(), &wire.Progress{Total: 1}); err != nil {
-			t.Error(err)
-		}
-	})
+	for _, room := range []func() answerRoom{
+		func() answerRoom { return roomWithFree(ledgersBytes) },
+		func() answerRoom {
+			room := roomWithFree(1 << 40)
+			room.spooled = semaphore.NewWeighted(bytesPerBatch)
+			return room
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			room := room()
+			first := askForList(t, room)
+			select {
+			case <-askForList(t, room).batches:
+				t.Error("a second list went on the disk")
+			default:
+			}
+			if _, err := room.reserve(t.Context(), t.Context(), &wire.Progress{Total: 1}); err != nil {
+				t.Error(err)
+			}
+			if got := (<-first.batches).GetSteps(); len(got) != 1 || !bytes.Equal(got[0].GetName(), longName(0)) {
+				t.Error("the first list is wrong")
+			}
+		})
+	}
 }
 
 func TestHeavyQuestionsThatWaitLeaveTheirPlacesToLightOnes(t *testing.T) {

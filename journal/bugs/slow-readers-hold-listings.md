@@ -16,4 +16,6 @@
 
 **Cost.** A list of over 1 MiB is written and read once more, and its first line comes only when its last is made. Up to 2 GiB of the leader's disk hold such lists. Past that, a list keeps its memory as before, and other large ones wait.
 
+**A wrong guess.** That a bound of 2 GiB was enough. A tester of the fix gave the leader a disk with 150 MiB free, and the lists took the ledger's last room. Now none goes to a disk with under 3 GiB free.
+
 **Tests.** `TestReadersWhoTakeNothingHoldUpNoList` and `TestPastTheDisksBoundOnlyLargeListsWait`.

@@ -9,8 +9,16 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
-// Release 0.9 guessed the options, so they are asked about once. Its records and variables still serve.
 func TestABuildDirectoryOfTheLastReleaseGoesOn(t *testing.T) {
+	takeOverBuildDirectory(t, harness.LastRelease, false)
+}
+
+// Release 0.9 guessed the options, so they are asked about once. Its records and variables still serve.
+func TestABuildDirectoryOfReleaseNineGoesOn(t *testing.T) {
+	takeOverBuildDirectory(t, harness.NinthRelease, true)
+}
+
+func takeOverBuildDirectory(t *testing.T, release string, asks bool) {
 	testkit.Need(t, "cmake", "ninja")
 	t.Parallel()
 	dir := harness.TempDir(t)
@@ -19,7 +27,7 @@ func TestABuildDirectoryOfTheLastReleaseGoesOn(t *testing.T) {
 		shell := exec.Command("sh", "-ec", line)
 		shell.Dir, shell.Env = dir, []string{
 			"PATH=/usr/local/bin:/usr/bin:/bin", "HOME=" + dir + "/home",
-			"OLD=" + harness.ProgramAt(t, harness.NinthRelease), "NEW=" + harness.Program(t),
+			"OLD=" + harness.ProgramAt(t, release), "NEW=" + harness.Program(t),
 		}
 		output, err := shell.CombinedOutput()
 		if err != nil {
@@ -39,10 +47,14 @@ WORD=mine cmake -G Ninja -S p -B build -DFAST=ON`)
 		t.Skip(output)
 	}
 	run("sleep 0.02; echo 2 >p/VERSION")
-	if output := run("! $NEW ninja -C build"); !strings.Contains(output, "settings for FAST") {
-		t.Fatalf("it does not ask about the option:\n%s", output)
+	build := "$NEW ninja -C build --strict"
+	if asks {
+		if output := run("! $NEW ninja -C build"); !strings.Contains(output, "settings for FAST") {
+			t.Fatalf("it does not ask about the option:\n%s", output)
+		}
+		build += " --keep-settings"
 	}
-	if output := run("$NEW ninja -C build --strict --keep-settings"); strings.Contains(output, "warning") {
+	if output := run(build); strings.Contains(output, "warning") {
 		t.Errorf("it drops what the last release has left:\n%s", output)
 	}
 	if got := run("cat build/answer"); got != "ON mine 2" {

@@ -1,6 +1,7 @@
 package upgrade_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -14,7 +15,9 @@ func TestAnUpgradedClusterMendsTheBugsOfTheLastReleasesClient(t *testing.T) {
 	testkit.GitScriptIn(t, w.Path("."), `git init -q src; cd src; echo .env >.gitignore; touch a; git add .
 git commit -qm a; git sparse-checkout set --no-cone /a; echo secret >.env`)
 	w.Program = harness.ProgramAt(t, harness.LastRelease)
-	w.Quarry("put", "src") // a refusal is right too
+	if put := w.Quarry("put", "src"); put.Code != 0 && !strings.Contains(put.Stderr, "upgrade") { // that is right too
+		t.Fatalf("the upload failed for another reason: %s", put.Stderr)
+	}
 	if w.Quarry("cat", harness.Digest("secret\n")).Code == 0 {
 		t.Error("the ignored file was uploaded")
 	}

@@ -52,8 +52,8 @@ var newKinds = [][]byte{{disk.PrefixMirrors}}
 var clusterKey = disk.MetaKey("cluster")
 
 // A client verifies the backup that it fetches, and passes any key that begins as the protocol's does. So a mark that
-// begins so goes before the key of a kind of row that the last release lacks. The protocol itself keeps that release
-// from restoring it.
+// begins so goes before the key of a kind of row that the last release lacks. Once the upgrade has ended, the protocol
+// itself keeps that release from restoring it.
 var (
 	newMark = disk.MetaKey("protocol 11/")
 	oldMark = disk.MetaKey("protocol/") // which releases 0.9 and 0.10 put once or twice, and the latter takes off
@@ -82,8 +82,10 @@ func Write(to io.Writer, snapshot *disk.Snapshot, cluster string) error {
 	}
 	_, _ = field(clusterKey), field([]byte(cluster))
 	for _, from := range kept {
-		end := slices.Clone(from)
-		end[len(end)-1]++
+		end := []byte{from[0] + 1}
+		if from[0] == disk.PrefixMeta { // that row alone: a restore by 0.10 keeps marked keys as they are
+			end = slices.Concat(from, []byte{0})
+		}
 		isNew := slices.ContainsFunc(newKinds, func(kind []byte) bool { return bytes.Equal(kind, from) })
 		err := snapshot.Scan(from, end, func(key, value []byte) error {
 			if isNew {
