@@ -2,27 +2,33 @@ package dispatcher
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/message"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A step that has had all its stops keeps its slots until it ends, and it may hang. So it is held out of the line until
-// it is admitted, and then counts against a user's allowance until it ends, on whichever cell's builder it runs.
-//   - A user's allowance is half of the slots that other users' admitted steps leave of the pool, in the whole farm.
-//   - A user who has none admitted gets one, whatever its size. So nobody's hung steps hold back another's.
-//   - Cells tell each other what they have admitted, and what waits. A step waits until that news has gone round, and
-//     then comes after those of the cells with lower numbers. So two cells do not both give out one allowance.
+// A step that has had all its stops keeps its slots until it ends, and it may hang. So it stands in line only while it
+// is admitted, and counts against a user's allowance, on whichever cell's builder it runs.
+//   - Such steps have one order in the whole farm: those that have been placed, then by priority, then by ticket.
+//     Cells tell each other theirs, and admit a step only once that news has gone round.
+//   - A step is admitted while it fits the allowance together with all of its user's that come before it, admitted or
+//     not. So none is overtaken. A user's first always fits, so nobody's hung steps hold back another's.
+//   - The allowance is half of the slots that other users' admitted steps leave of the pool, in the whole farm. For a
+//     step that was stopped at a lower priority than it has now, it is all of those but one.
 
 // An unstoppable is a task whose step has had all its stops.
 type unstoppable struct {
+	message.UnstoppableHolding
+	cell int
+
+	// These are only for a step of this cell.
 	task     *task
 	admitted bool
-	user     string        // for whom it is admitted
-	since    time.Duration // from which the other cells have been told that it waits
+	lowest   wire.Priority // of the builds that have waited for it
+	since    time.Duration // from which the other cells have been told of its place in the order
 }
 
 // unstoppables are those of one cell.
@@ -35,130 +41,147 @@ type unstoppables struct {
 // noteStops follows the first want of t, and each stop of its step.
 func (bd *board) noteStops(t *task) {
 	if t.unstoppable == nil && t.spec != nil && !t.lent && bd.stopsOf(t) >= MaxPreemptions {
-		t.unstoppable = &unstoppable{task: t, since: bd.now}
+		t.unstoppable = &unstoppable{cell: bd.config.Cell, task: t, lowest: wire.Urgent, since: bd.now}
 		bd.unstoppables.all, bd.unstoppables.due = append(bd.unstoppables.all, t.unstoppable), true
 	}
 }
 
 func (t *task) awaitsAdmission() bool { return t.unstoppable != nil && !t.unstoppable.admitted }
 
-// An allowanceKey names a user in a pool, or with no user the whole pool.
-type allowanceKey struct {
-	platform string
-	image    content.Digest
-	user     string
-}
-
-// allowances count slots, for one review.
+// allowances count one pool's slots, for one review.
 type allowances struct {
-	own      map[allowanceKey]message.UnstoppableHolding // of this cell
-	taken    map[allowanceKey]int                        // in all cells, with what waits in those of lower numbers
-	inAll    map[allowanceKey]int                        // the same for all users together
-	slotSize map[*pool]int64                             // the memory that a pool has for each slot
+	slots    int            // in all cells
+	slotSize int64          // the memory that the pool has for each
+	ahead    map[string]int // by user, of the steps so far
+	admitted map[string]int // the same, of those that fit
+	inAll    int            // the sum of that
 }
 
-func allowanceOf(p *pool, user string) allowanceKey {
-	return allowanceKey{p.Platform.Name, p.Image, user}
+func allowancesIn(p *pool) *allowances {
+	al := &allowances{slots: p.FarmSlots(), ahead: map[string]int{}, admitted: map[string]int{}}
+	for _, b := range p.Members {
+		al.slotSize += b.Memory()
+	}
+	al.slotSize /= int64(max(p.Slots, 1))
+	return al
 }
 
 // weigh returns t's slots, or as many as its memory would leave idle.
 func (al *allowances) weigh(t *task) int {
-	size, known := al.slotSize[t.pool]
-	if !known {
-		for _, b := range t.pool.Members {
-			size += b.Memory()
-		}
-		size /= int64(max(t.pool.Slots, 1))
-		al.slotSize[t.pool] = size
-	}
-	if size == 0 {
+	if al.slotSize == 0 {
 		return t.need.Slots
 	}
-	return max(t.need.Slots, int(t.size().Memory/size))
+	return max(t.need.Slots, int(t.size().Memory/al.slotSize))
 }
 
-func (al *allowances) take(key allowanceKey, slots int) {
-	al.taken[key] += slots
-	al.inAll[allowanceKey{platform: key.platform, image: key.image}] += slots
+func (al *allowances) allows(u *unstoppable, user string) bool {
+	left, need := al.slots-al.inAll+al.admitted[user], al.ahead[user]+u.Slots
+	return u.Placed || al.ahead[user] == 0 || 2*need <= left || u.Raised && need < left
 }
 
-// count notes a step of this cell.
-func (al *allowances) count(u *unstoppable) {
-	key, slots := allowanceOf(u.task.pool, u.user), al.weigh(u.task)
-	own := al.own[key]
-	if own.Platform, own.Image, own.User = key.platform, key.image, key.user; u.admitted {
-		own.Admitted += slots
-		al.take(key, slots)
-	} else {
-		own.Waiting += slots
+// take counts the next step in the order, and reports whether it fits. Any user who waits for it may pay.
+func (al *allowances) take(u *unstoppable) bool {
+	if u.task != nil {
+		for b := range u.task.builds {
+			if !b.dropped && !al.allows(u, u.User) && al.allows(u, b.user) {
+				u.User = b.user
+			}
+		}
 	}
-	al.own[key] = own
+	fits := al.allows(u, u.User)
+	al.ahead[u.User] += u.Slots
+	al.admitted[u.User] += u.Slots * count(fits)
+	al.inAll += u.Slots * count(fits)
+	return fits
 }
 
-func (al *allowances) allows(t *task, user string) bool {
-	taken := al.taken[allowanceOf(t.pool, user)]
-	others := al.inAll[allowanceOf(t.pool, "")] - taken
-	return taken == 0 || 2*(taken+al.weigh(t)) <= t.pool.FarmSlots()-others
+// refresh notes who waits for a step of this cell, and how far it has come.
+func (u *unstoppable) refresh(now time.Duration) {
+	t, was := u.task, u.Priority
+	u.Platform, u.Image, u.Placed = t.pool.Platform.Name, t.pool.Image, t.state != held && t.state != queued
+	for b := range t.builds {
+		u.lowest = min(u.lowest, b.priority)
+	}
+	if top := t.topBuild(); top != nil {
+		u.Priority, u.Raised = top.priority, top.priority > u.lowest
+		if !u.admitted || !u.Placed {
+			u.User = top.user
+		}
+	}
+	if u.Priority != was {
+		u.since = now
+	}
 }
 
-// reviewUnstoppables admits those for which there is room. It comes once a second, and when it is due.
+// orderUnstoppables returns those of all cells, and gives tickets to the new ones of this cell.
+func (bd *board) orderUnstoppables() (order []*unstoppable) {
+	for _, p := range bd.peers {
+		for i := 0; p.holdings != nil && i < len(p.holdings.Unstoppable); i++ {
+			order = append(order, &unstoppable{UnstoppableHolding: p.holdings.Unstoppable[i], cell: p.number})
+		}
+	}
+	order = append(order, bd.unstoppables.all...)
+	var latest uint64
+	for _, u := range order {
+		u.Ticket = cmp.Or(u.Ticket, latest+1)
+		latest = max(latest, u.Ticket)
+	}
+	slices.SortFunc(order, func(a, b *unstoppable) int {
+		return cmp.Or(count(b.Placed)-count(a.Placed), cmp.Compare(b.Priority, a.Priority),
+			cmp.Compare(a.Ticket, b.Ticket), cmp.Compare(a.cell, b.cell))
+	})
+	return order
+}
+
+// reviewUnstoppables admits those that fit, and no others. It comes once a second, and when it is due.
 func (bd *board) reviewUnstoppables() {
 	us := &bd.unstoppables
 	if len(us.all) == 0 {
 		return
 	}
-	us.due, us.all = false, slices.DeleteFunc(us.all, func(u *unstoppable) bool { return u.task.state == ended })
-	al := bd.allowancesElsewhere()
-	var waiting []*unstoppable
+	us.due, us.told = false, nil
+	us.all = slices.DeleteFunc(us.all, func(u *unstoppable) bool { return u.task.state == ended })
+	type poolName struct {
+		platform string
+		image    content.Digest
+	}
+	pools := map[poolName]*allowances{}
 	for _, u := range us.all {
-		if top := u.task.topBuild(); !u.admitted && top != nil {
-			u.user, u.admitted = top.user, u.task.state != held // it has been adopted, or has another run
+		u.refresh(bd.now)
+		name := poolName{u.Platform, u.Image}
+		if pools[name] == nil {
+			pools[name] = allowancesIn(u.task.pool)
 		}
-		if u.admitted {
-			al.count(u)
-		} else if u.task.state == held {
-			waiting = append(waiting, u)
-		}
+		u.Slots = pools[name].weigh(u.task)
 	}
 	// After a failover, those that run count only once their builds have asked for them.
 	blind := !bd.knowsTheFarm() || bd.takeover.wantsPending && bd.now < orphanWait
-	for _, u := range waiting {
-		if blind {
+	for _, u := range bd.orderUnstoppables() {
+		al := pools[poolName{u.Platform, u.Image}]
+		if al == nil {
+			continue
+		}
+		fits := al.take(u)
+		if u.task == nil {
+			continue
+		}
+		// Behind a whole pool's worth of its user's, a step decides nothing in other cells.
+		matters := fits || al.ahead[u.User]-u.Slots < al.slots
+		if matters {
+			us.told = append(us.told, u.UnstoppableHolding)
+		}
+		if blind || !matters {
 			u.since = bd.now
-		} else if len(bd.peers) == 0 || bd.now-u.since >= cellsTurn {
-			bd.admit(u, al)
 		}
-		al.count(u)
+		known := !blind && (len(bd.peers) == 0 || bd.now-u.since >= cellsTurn)
+		bd.admit(u, fits && (u.Placed || u.admitted || known))
 	}
-	us.told = slices.SortedFunc(maps.Values(al.own), func(a, b message.UnstoppableHolding) int {
-		return cmp.Or(cmp.Compare(a.Platform, b.Platform), slices.Compare(a.Image[:], b.Image[:]),
-			cmp.Compare(a.User, b.User))
-	})
 }
 
-func (ep *epoch) allowancesElsewhere() *allowances {
-	al := &allowances{
-		own: map[allowanceKey]message.UnstoppableHolding{}, taken: map[allowanceKey]int{}, inAll: map[allowanceKey]int{},
-		slotSize: map[*pool]int64{},
-	}
-	for _, p := range ep.peers {
-		for i := 0; p.holdings != nil && i < len(p.holdings.Unstoppable); i++ {
-			h := p.holdings.Unstoppable[i]
-			al.take(allowanceKey{h.Platform, h.Image, h.User}, h.Admitted+h.Waiting*count(p.number < ep.config.Cell))
-		}
-	}
-	return al
-}
-
-// admit puts a step in line, if the allowance of some user who waits for it has room.
-func (bd *board) admit(u *unstoppable, al *allowances) {
-	for b := range u.task.builds {
-		if !b.dropped && al.allows(u.task, b.user) {
-			u.admitted, u.user = true, b.user
-			break
-		}
-	}
-	if u.admitted && !bd.retryElsewhere(u.task) {
+// admit puts a step in line, or takes it out.
+func (bd *board) admit(u *unstoppable, admitted bool) {
+	changed := u.admitted != admitted || !admitted && u.task.state == queued
+	if u.admitted = admitted; changed && !u.Placed && !bd.retryElsewhere(u.task) {
 		bd.enqueue(u.task)
 	}
 }

@@ -195,7 +195,7 @@ func (in *inspector) whyHeld(b *build) *wire.Wait {
 	switch rival := in.runningRival(t); {
 	case t.awaitsAdmission():
 		return t.wait(wire.WaitPaced,
-			"it cannot be stopped again to make room, and such steps of one user get half of the slots at most")
+			"it cannot be stopped again to make room, and such steps must leave slots for other users")
 	case rival != nil && in.now < t.fetch.patience:
 		return t.wait(wire.WaitPaced, "%s is fetching the same file from other URLs, which get %s",
 			rival.builder.Name, FetchPatience)

@@ -63,12 +63,16 @@ type Holdings struct {
 	Unstoppable []UnstoppableHolding
 }
 
-// An UnstoppableHolding has the slots of one user's steps that have had all their stops, and whose home is this cell.
+// An UnstoppableHolding is a step that has had all its stops, and whose home is this cell.
 type UnstoppableHolding struct {
-	Platform          string
-	Image             content.Digest
-	User              string
-	Admitted, Waiting int
+	Platform string
+	Image    content.Digest
+	User     string // against whose allowance it counts
+	Slots    int
+	Ticket   uint64 // higher than all of which its cell had heard
+	Priority wire.Priority
+	Raised   bool // a lower priority has waited for it too
+	Placed   bool // it runs, or has left the line for some builder
 }
 
 // PoolHoldings are those of one pool.

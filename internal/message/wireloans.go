@@ -114,14 +114,15 @@ func toHoldings(p *wire.PoolHoldings) PoolHoldings {
 func fromUnstoppable(h UnstoppableHolding) *wire.UnstoppableHolding {
 	return &wire.UnstoppableHolding{
 		Platform: []byte(h.Platform), Image: h.Image[:], User: []byte(h.User),
-		Admitted: int64(h.Admitted), Waiting: int64(h.Waiting),
+		Slots: int64(h.Slots), Ticket: h.Ticket, Priority: int32(h.Priority), Raised: h.Raised, Placed: h.Placed,
 	}
 }
 
 func toUnstoppable(h *wire.UnstoppableHolding) UnstoppableHolding {
 	return UnstoppableHolding{
 		Platform: string(h.GetPlatform()), Image: wire.ToDigest(h.GetImage()), User: string(h.GetUser()),
-		Admitted: int(h.GetAdmitted()), Waiting: int(h.GetWaiting()),
+		Slots: int(h.GetSlots()), Ticket: h.GetTicket(), Priority: wire.Priority(h.GetPriority()),
+		Raised: h.GetRaised(), Placed: h.GetPlaced(),
 	}
 }
 

@@ -1207,8 +1207,11 @@ type UnstoppableHolding struct {
 	Platform      []byte                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
 	Image         []byte                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
 	User          []byte                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	Admitted      int64                  `protobuf:"varint,4,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	Waiting       int64                  `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Slots         int64                  `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	Ticket        uint64                 `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Priority      int32                  `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
+	Raised        bool                   `protobuf:"varint,7,opt,name=raised,proto3" json:"raised,omitempty"`
+	Placed        bool                   `protobuf:"varint,8,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,18 +1267,39 @@ func (x *UnstoppableHolding) GetUser() []byte {
 	return nil
 }
 
-func (x *UnstoppableHolding) GetAdmitted() int64 {
+func (x *UnstoppableHolding) GetSlots() int64 {
 	if x != nil {
-		return x.Admitted
+		return x.Slots
 	}
 	return 0
 }
 
-func (x *UnstoppableHolding) GetWaiting() int64 {
+func (x *UnstoppableHolding) GetTicket() uint64 {
 	if x != nil {
-		return x.Waiting
+		return x.Ticket
 	}
 	return 0
+}
+
+func (x *UnstoppableHolding) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *UnstoppableHolding) GetRaised() bool {
+	if x != nil {
+		return x.Raised
+	}
+	return false
+}
+
+func (x *UnstoppableHolding) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
 }
 
 type PoolHoldings struct {
@@ -2280,13 +2304,16 @@ const file_hosting_proto_rawDesc = "" +
 	"\x04took\x18\x02 \x01(\x03R\x04took\"~\n" +
 	"\fCellHoldings\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.quarry.v1.PoolHoldingsR\x05pools\x12?\n" +
-	"\vunstoppable\x18\x02 \x03(\v2\x1d.quarry.v1.UnstoppableHoldingR\vunstoppable\"\x90\x01\n" +
+	"\vunstoppable\x18\x02 \x03(\v2\x1d.quarry.v1.UnstoppableHoldingR\vunstoppable\"\xd4\x01\n" +
 	"\x12UnstoppableHolding\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\fR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\fR\x04user\x12\x1a\n" +
-	"\badmitted\x18\x04 \x01(\x03R\badmitted\x12\x18\n" +
-	"\awaiting\x18\x05 \x01(\x03R\awaiting\"\xa0\x01\n" +
+	"\x04user\x18\x03 \x01(\fR\x04user\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\x03R\x05slots\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\x04R\x06ticket\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriority\x12\x16\n" +
+	"\x06raised\x18\a \x01(\bR\x06raised\x12\x16\n" +
+	"\x06placed\x18\b \x01(\bR\x06placed\"\xa0\x01\n" +
 	"\fPoolHoldings\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12,\n" +
