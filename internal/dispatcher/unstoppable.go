@@ -12,17 +12,20 @@ import (
 
 // A step that has had all its stops keeps its slots until it ends, and it may hang. So it stands in line only while it
 // is admitted, and counts against a user's allowance, on whichever cell's builder it runs.
-//   - Such steps have one order in the whole farm: those that have been placed, then by priority, then by ticket.
-//     Cells tell each other theirs, and admit a step only once that news has gone round.
-//   - A step is admitted while it fits the allowance together with all of its user's that come before it, admitted or
-//     not. So none is overtaken. A user's first always fits, so nobody's hung steps hold back another's.
+//   - Such steps have one order in the whole farm: those that have been placed, then by priority, then by ticket. So
+//     that no priority starves, a user's oldest of each goes ahead if the user has none of that priority placed.
+//   - Cells tell each other theirs, and admit a step only once that news has gone round.
+//   - A step is admitted while it fits the allowance together with all of its user's that come before it, but for
+//     those of a lower priority that do not fit. So none is overtaken by its like.
+//   - A user's first always fits, so nobody's hung steps hold back another's.
 //   - The allowance is half of the slots that other users' admitted steps leave of the pool, in the whole farm. For a
 //     step that was stopped at a lower priority than it has now, it is all of those but one.
 
 // An unstoppable is a task whose step has had all its stops.
 type unstoppable struct {
 	message.UnstoppableHolding
-	cell int
+	cell    int
+	leading bool // it is the first of its user and priority in its pool
 
 	// These are only for a step of this cell.
 	task     *task
@@ -52,13 +55,27 @@ func (t *task) awaitsAdmission() bool { return t.unstoppable != nil && !t.unstop
 type allowances struct {
 	slots    int            // in all cells
 	slotSize int64          // the memory that the pool has for each
-	ahead    map[string]int // by user, of the steps so far
-	admitted map[string]int // the same, of those that fit
+	admitted map[string]int // by user, of the steps so far that fit
 	inAll    int            // the sum of that
+	waiting  map[rank]int   // of those that do not
+}
+
+type rank struct {
+	user     string
+	priority wire.Priority
+}
+
+// ahead returns the slots that come before a user's next step.
+func (al *allowances) ahead(user string, priority wire.Priority) int {
+	slots := al.admitted[user]
+	for ; priority <= wire.Urgent; priority++ {
+		slots += al.waiting[rank{user, priority}]
+	}
+	return slots
 }
 
 func allowancesIn(p *pool) *allowances {
-	al := &allowances{slots: p.FarmSlots(), ahead: map[string]int{}, admitted: map[string]int{}}
+	al := &allowances{slots: p.FarmSlots(), admitted: map[string]int{}, waiting: map[rank]int{}}
 	for _, b := range p.Members {
 		al.slotSize += b.Memory()
 	}
@@ -75,8 +92,8 @@ func (al *allowances) weigh(t *task) int {
 }
 
 func (al *allowances) allows(u *unstoppable, user string) bool {
-	left, need := al.slots-al.inAll+al.admitted[user], al.ahead[user]+u.Slots
-	return u.Placed || al.ahead[user] == 0 || 2*need <= left || u.Raised && need < left
+	left, ahead := al.slots-al.inAll+al.admitted[user], al.ahead(user, u.Priority)
+	return u.Placed || ahead == 0 || 2*(ahead+u.Slots) <= left || u.Raised && ahead+u.Slots < left
 }
 
 // take counts the next step in the order, and reports whether it fits. Any user who waits for it may pay.
@@ -89,7 +106,7 @@ func (al *allowances) take(u *unstoppable) bool {
 		}
 	}
 	fits := al.allows(u, u.User)
-	al.ahead[u.User] += u.Slots
+	al.waiting[rank{u.User, u.Priority}] += u.Slots * count(!fits)
 	al.admitted[u.User] += u.Slots * count(fits)
 	al.inAll += u.Slots * count(fits)
 	return fits
@@ -130,6 +147,14 @@ func (bd *board) orderUnstoppables() (order []*unstoppable) {
 		return cmp.Or(count(b.Placed)-count(a.Placed), cmp.Compare(b.Priority, a.Priority),
 			cmp.Compare(a.Ticket, b.Ticket), cmp.Compare(a.cell, b.cell))
 	})
+	seen := map[message.UnstoppableHolding]bool{}
+	for _, u := range order {
+		kind := message.UnstoppableHolding{Platform: u.Platform, Image: u.Image, User: u.User, Priority: u.Priority}
+		u.leading, seen[kind] = !seen[kind], true
+	}
+	slices.SortStableFunc(order, func(a, b *unstoppable) int {
+		return count(b.Placed || b.leading) - count(a.Placed || a.leading)
+	})
 	return order
 }
 
@@ -166,7 +191,7 @@ func (bd *board) reviewUnstoppables() {
 			continue
 		}
 		// Behind a whole pool's worth of its user's, a step decides nothing in other cells.
-		matters := fits || al.ahead[u.User]-u.Slots < al.slots
+		matters := fits || al.ahead(u.User, u.Priority)-u.Slots < al.slots
 		if matters {
 			us.told = append(us.told, u.UnstoppableHolding)
 		}

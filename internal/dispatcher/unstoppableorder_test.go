@@ -68,13 +68,12 @@ func TestUnstoppableStepsInLineGiveWayToAHigherPriority(t *testing.T) {
 	f.submitForCI(wire.Batch, "nightly", nightly...)
 	f.submitForCI(wire.Urgent, "release", release...)
 	f.DropBuild("busy")
-	f.wantHeld("[b:8]")
 	f.pass(2 * time.Second)
-	f.wantHeld("[r:4]")
+	f.wantHeld("[n:1 r:3]") // a lower priority keeps one
 	for _, want := range release {
 		f.succeedAt(want.Name)
+		f.pass(2 * time.Second)
 	}
-	f.pass(2 * time.Second)
 	f.wantHeld("[n:4]")
 }
 
@@ -112,4 +111,15 @@ func TestUnstoppableStepsOfAllCellsStartInTurn(t *testing.T) {
 		}
 		r.finish()
 	}
+}
+
+func TestAWideUnstoppableStepThatWaitsHoldsBackNoHigherPriority(t *testing.T) {
+	f := newFarm(t)
+	release, link := f.stoppedTwice(series("r", 4)...), f.stoppedTwice(wide("wide", 6))
+	f.elect()
+	f.addBuilder("b", 8)
+	f.submitForCI(wire.Urgent, "first", release[0])
+	f.submitForCI(wire.Batch, "wide", link...)
+	f.submitForCI(wire.Urgent, "rest", release[1:]...)
+	f.wantHeld("[r:4]")
 }

@@ -15,7 +15,7 @@
 | One such step for each user | It is the only exact rule. But 500 sound steps would then run one at a time on an idle farm. |
 | Half of each cell | A cell with one slot gets none, or every cell gets one and the farm is full. |
 | Pass over the build whose next step is one | The rest of that build would wait too, beside idle slots. |
-| **Half of what others leave, and always one** | Cells tell each other what they have admitted and what waits, and the lower number goes first. |
+| **Half of what others leave, and always one** | Cells tell each other what they have admitted and what waits, and the lower number went first. That starved steps, so they now have [one order](../order-of-unstoppable-steps.md). |
 
 These were weighed by reasoning, and only the last was built.
 

@@ -88,6 +88,9 @@
 | [Two `cluster cells` commands undid each other](../two-orders-undo-each-other.md) | A repeated request is no new order. |
 | [A fetch waited for another user's slow URL](../fetch-behind-other-urls.md) | Each list of URLs is a task of its own. |
 | [Hung steps that had been stopped twice kept every slot](../unstoppable-steps-keep-the-farm.md) | One user's such steps get half of the slots. |
+| [A cell's steps that had been stopped twice starved behind another cell's](../unstoppable-steps-starve-in-a-cell.md) | Such steps have one order in the farm. |
+| [A wide step that had been stopped twice starved behind narrow ones](../wide-unstoppable-step-starves.md) | Those that wait ahead of a step count against it. |
+| [An urgent build waited behind batch steps that had been stopped twice](../urgent-waits-for-unstoppable-steps.md) | Their order goes by priority, and a raised step may take all slots but one. |
 | [A step that cannot be stopped again can keep out a wide one](../unstoppable-beside-wide-steps.md) | open |
 | [Loans of over 1 GiB never arrived](../large-loans-never-arrive.md) | They go in parts. |
 | [Waiting steps killed a small host of cells](../small-host-of-cells.md) | The smallest scheduler sets their memory. |
