@@ -67,6 +67,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Limits and full disks](limits.md) | Memory is asked for before it is used, and generators that branch without end meet stated limits. |
 | [Priorities, preemption and superseding](priorities.md) | A line for each priority. Superseding needs no fact. |
 | [Stopping steps for fair shares](stopping-for-shares.md) | A starved build takes a share by stops. Builds finish in turn, and next attempts go elsewhere. |
+| [One order for steps that cannot be stopped again](order-of-unstoppable-steps.md) | All cells sort them by priority and ticket, and none overtakes its like. |
 | [Builders that are taken away](spot-builders.md) | Announced losses do not count, and halving parts lost steps. |
 | [Stragglers and backups](stragglers.md) | Runs are compared with their likes, and doubt goes against a backup. |
 | [Comparing builders with each other](comparing-builders.md) | A straggler is far slower than the median builder, so overload neither makes nor hides one. |
