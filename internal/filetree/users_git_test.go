@@ -30,6 +30,10 @@ func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
 		{"below the named directory", `git init -q --bare r.git; put p/w/a p/w/.env; echo .env >p/w/.gitignore`,
 			".", "GIT_DIR=r.git GIT_WORK_TREE=p/w", "p", "w/a"},
 		{"in a hook that has changed its directory", inHook, "w/d", "GIT_DIR=../.git", ".", "a"},
+		{"named by GIT_DIR alone, with tracked files", `git init -q r; put r/d/a; git -C r add .; ` + apart,
+			"w", "GIT_DIR=../r/.git", ".", "d/a"},
+		{"in a hook that has exported the files", inHook + `; cd w; git add -f .; git checkout-index -a --prefix=../x/src/`,
+			"x", "GIT_DIR=../w/.git", "src", "d/.env d/a"},
 		{"in the hook of a bare repository", apart, "w", "GIT_DIR=.", "d", ".env a"},
 		{"named, and out of reach", apart, "w", "GIT_DIR=../away GIT_WORK_TREE=.", "d", "refused"},
 	} {

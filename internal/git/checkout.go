@@ -48,6 +48,9 @@ func (all *Checkouts) Around(dir string) *Checkout {
 		c = &Checkout{Top: dir, spelled: all.spellings.of(dir)}
 	case dir == all.NamedTop() && (c == nil || !all.named.isImplied):
 		c = &Checkout{Top: dir, spelled: all.spellings.of(dir), repository: all.named.repository}
+		if all.named.isImplied && c.liesElsewhere() {
+			c = nil
+		}
 	case err != nil && (!errors.Is(err, errAstray) || !c.hasAdopted(dir)):
 		c = &Checkout{Top: dir, indexed: true, err: &UnreadableError{dir, err}}
 	}
@@ -66,6 +69,15 @@ func (all *Checkouts) isPrivate(name string) bool {
 // hasAdopted reports whether a checkout, which may be nil, tracks files in a directory, as in a copy of a submodule.
 func (c *Checkout) hasAdopted(dir string) bool {
 	return c != nil && c.ReadIndex(context.Background()) == nil && len(c.Below(dir).paths) > 0
+}
+
+// liesElsewhere reports whether the index has files, and none of them is here, as when a hook has left its work tree.
+func (c *Checkout) liesElsewhere() bool {
+	isHere := func(name string) bool {
+		_, err := os.Lstat(c.absolute(name))
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+	}
+	return c.ReadIndex(context.Background()) == nil && len(c.index) > 0 && !slices.ContainsFunc(c.index, isHere)
 }
 
 var errAstray = errors.New("its .git leads to a repository that is out of reach")

@@ -1,0 +1,13 @@
+# In a hook of a linked worktree, an exported tree lost a source
+
+**Found by.** A tester of the fix.
+
+**How it showed.** A hook exported the staged files to `src` in a scratch directory, and built them from that directory. A tracked file that matches a rule of `.gitignore` was left out, and the build succeeded without it.
+
+**Cause.** Git gives such a hook `GIT_DIR` alone, and then takes any working directory for the top. [We did so too](git-in-the-users-shell.md), though the index matched nothing there.
+
+**Fix.** That directory is no checkout if the index has files and none of them is there.
+
+**Test.** Two rows of `TestGitSeesACheckoutAsInTheUsersShell`.
+
+**Cost.** With `GIT_DIR` alone, a look for the first tracked file. A directory that happens to have a file at a tracked path still counts as the work tree, as it does for git. A stricter rule would upload ignored files of a real one.
