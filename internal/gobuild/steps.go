@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/quarrylabs/quarry/internal/lazy"
 )
@@ -124,7 +125,11 @@ func (p *planner) vet(a *action) string {
 		return known
 	}
 	d := p.draftOf(a)
-	for _, file := range slices.Concat(a.vet.GoFiles, a.vet.NonGoFiles, a.vet.IgnoredFiles) {
+	// go has written a name that is not UTF-8 with other characters, so vet would not find that file.
+	ignored := slices.DeleteFunc(slices.Clone(a.vet.IgnoredFiles), func(file string) bool {
+		return strings.ContainsRune(file, utf8.RuneError) && !exists(file)
+	})
+	for _, file := range slices.Concat(a.vet.GoFiles, a.vet.NonGoFiles, ignored) {
 		if !workPath().MatchString(file) { // cgo writes the others
 			d.take(file)
 		}

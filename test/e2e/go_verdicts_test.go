@@ -51,6 +51,8 @@ func TestAGoFileWhoseNameIsNotUTF8IsNeverDropped(t *testing.T) {
 	}
 	p.do("$quarry init")
 	p.compare("one", "one")
+	p.Write("app/one/one_test.go", "package main\nimport \"testing\"\nfunc TestOne(*testing.T) {}\n")
+	p.do("go test ./one; $quarry test") // which vets the package
 	for name, message := range (names{"caf\xe9.go": "not UTF-8", "caf\xe9.s": "not UTF-8", "caf\xe9.txt": "embed"}) {
 		p.Write("app/one/"+name, "package main\n")
 		failure := p.BuildFails("step_failed", "app/build.json^one").Failure
