@@ -172,7 +172,8 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 			if outcome == nil {
 				return err
 			}
-			asked.Follows = t.builds[0].id // a newer commit's command may have begun since
+			// A newer commit's command may have begun since the first round.
+			asked.PlaceInGroup = cmp.Or(asked.PlaceInGroup, farm.PlaceOf(t.builds[0].id))
 			void, err := plan.Take(*outcome)
 			if t.builds[len(t.builds)-1].drop(void); err != nil {
 				return err

@@ -6,6 +6,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,40 +22,80 @@ import (
 
 // versionAnswers say which commit and branch a checkout has, and what git describe makes of them.
 var versionAnswers = []answers.File{
-	answers.Commit, answers.Branch, answers.Abbrev, answers.Tags, answers.Outline, answers.IsDirty,
+	answers.Commit, answers.Branch, answers.Abbrev, answers.Commits, answers.Tags, answers.Outline, answers.IsDirty,
 }
 
-// despiteGitsAnswers takes the outcome of a submission. If its key was refused only for git's answers, it submits
-// again: for the key's build if that has the same version, and otherwise under a key for this version.
-func (s *submission) despiteGitsAnswers(ctx context.Context, refusal error) error {
-	for range 2 { // the version's own key may have a build too
-		if snapshot := s.sealed.snapshot; !isKeyTaken(refusal) || snapshot.Answers == nil && snapshot.Program == nil {
+// mayDrift reports whether the recipe holds git's answers or the program.
+func (s *Sealed) mayDrift() bool { return s.snapshot.Answers != nil || s.snapshot.Program != nil }
+
+// despiteDrift takes the outcome of a submission. If its key was refused for nothing that the user has changed, it
+// submits again.
+func (s *submission) despiteDrift(ctx context.Context, refusal error) error {
+	for range 4 { // a key for the release, one for the version, the end of wariness, and the earlier recipe
+		if !isKeyTaken(refusal) || !s.sealed.mayDrift() {
 			break
 		}
-		theirs, err := s.client.requestNamedIn(ctx, refusal)
-		if err != nil {
-			return err
-		}
-		own := s.request()
-		own.User = theirs.GetUser() // a key is one user's
-		versions, err := s.compareVersions(ctx, wire.ToRef(theirs.GetRecipe()))
-		if err != nil {
-			return err
-		}
-		sameVersion := versions.own == versions.theirs
-		if own.Recipe = theirs.GetRecipe(); !sameVersion { // a job names its group after its branch
-			own.Supersede = theirs.GetSupersede()
-		}
-		if !versions.alike || !proto.Equal(own, theirs) {
-			break
-		} else if sameVersion {
-			s.earlier = theirs.GetRecipe()
+		switch suffix, earlier, err := s.excuse(ctx, refusal); {
+		case suffix != "":
+			s.options.Key += suffix
+		case s.wary: // if the key's build has failed, this one takes its place, whatever that asked for
+			s.wary = false
+		case earlier != nil:
+			s.earlier = earlier
 			return s.client.unlessSilent(ctx, s.run)
+		default:
+			return cmp.Or(err, refusal)
 		}
-		s.options.Key += "/git " + content.Sum([]byte(versions.own)).Hex()
 		refusal = s.client.unlessSilent(ctx, s.run)
 	}
 	return refusal
+}
+
+// excuse compares the submission with that of the key's build. It returns the recipe of that build if it will do, or
+// what makes a key for this version or release. If the user has asked for something else, it returns neither.
+func (s *submission) excuse(ctx context.Context, refusal error) (suffix string, earlier *wire.Ref, err error) {
+	theirs, err := s.client.requestNamedIn(ctx, refusal)
+	if err != nil {
+		return "", nil, err
+	}
+	own := s.request()
+	own.User = theirs.GetUser() // a key is one user's
+	versions, err := s.compareVersions(ctx, wire.ToRef(theirs.GetRecipe()))
+	sameVersion := versions.own == versions.theirs
+	if own.Recipe = theirs.GetRecipe(); !sameVersion { // a job names its group after its branch
+		own.Supersede = theirs.GetSupersede()
+	}
+	switch program := s.sealed.snapshot.Program; {
+	case err != nil || !proto.Equal(own, theirs):
+	case versions.alike && sameVersion:
+		earlier = theirs.GetRecipe()
+	case versions.alike:
+		suffix = "/git " + content.Sum([]byte(versions.own)).Hex()
+	case s.sealed.source.Text != nil && program != nil: // the program has written the recipe, and another may do so otherwise
+		if same, err := s.client.refersTo(ctx, wire.ToRef(theirs.GetRecipe()), *program); err != nil || same {
+			return "", nil, err
+		}
+		suffix = "/program " + program.Digest.Hex()
+	}
+	return suffix, earlier, err
+}
+
+// refersTo reports whether a recipe in the cache has some content among its inputs.
+func (c *Client) refersTo(ctx context.Context, ref content.Ref, node content.Node) (bool, error) {
+	root, err := decodeBlob(ctx, c, ref, recipe.DecodeRoot)
+	if err != nil {
+		return false, err
+	}
+	isNode := func(reference recipe.Reference) bool { return reference.Content == node }
+	found := slices.ContainsFunc(root.First.References, isNode)
+	for at := 0; at < len(root.Pages) && !found; at++ {
+		page, err := decodeBlob(ctx, c, root.Pages[at].Ref, recipe.DecodePage)
+		if err != nil {
+			return false, err
+		}
+		found = slices.ContainsFunc(page.References, isNode)
+	}
+	return found, nil
 }
 
 // requestNamedIn returns what the build that has a key has asked for.
@@ -131,8 +172,18 @@ func (c *Client) appendVersion(ctx context.Context, text string, dir content.Ref
 	if err != nil {
 		return "", err
 	}
+	var commits content.Ref // whose name sorts before that of the shallow ones
 	for _, entry := range directory.Entries {
+		if answers.File(entry.Name) == answers.Commits {
+			commits = entry.Ref
+		}
 		switch {
+		case level == ofCheckout && answers.File(entry.Name) == answers.Shallow:
+			ends, err := c.endsOfHistory(ctx, entry.Ref, commits)
+			if err != nil {
+				return "", err
+			}
+			text += fmt.Sprintln(entry.Name, ends)
 		case level == ofCheckout && slices.Contains(versionAnswers, answers.File(entry.Name)):
 			text += fmt.Sprintln(entry.Name, entry.Digest)
 		case level < ofCheckout && entry.Kind == content.KindDirectory && (level > 0 || entry.Name == answers.Root):
@@ -142,6 +193,21 @@ func (c *Client) appendVersion(ctx context.Context, text string, dir content.Ref
 		}
 	}
 	return text, nil
+}
+
+// endsOfHistory returns those of a shallow clone's last commits that are HEAD's. A fetch of another branch adds others.
+func (c *Client) endsOfHistory(ctx context.Context, shallow, commits content.Ref) ([]string, error) {
+	asText := func(data []byte) (*string, error) { return new(string(data)), nil }
+	ends, err := decodeBlob(ctx, c, shallow, asText)
+	if err != nil || *ends == "" {
+		return nil, err
+	}
+	history, err := decodeBlob(ctx, c, commits, asText)
+	if err != nil {
+		return nil, err
+	}
+	isOthers := func(name string) bool { return !strings.Contains(*history, name+" commit ") }
+	return slices.DeleteFunc(strings.Fields(*ends), isOthers), nil
 }
 
 func decodeBlob[T any](ctx context.Context, c *Client, ref content.Ref, decode func([]byte) (*T, error)) (*T, error) {

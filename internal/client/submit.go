@@ -50,9 +50,9 @@ type Options struct {
 	Retain time.Duration
 	// Supersede names a group. The user's earlier unfinished builds of it are cancelled.
 	Supersede string
-	// Follows names an earlier build of the same command. This one is then no later in the group than that.
-	Follows string
-	Labels  []string // KEY=VALUE
+	// PlaceInGroup, unless it is 0, is from PlaceOf for the command's first build. This one is then no later than that.
+	PlaceInGroup uint64
+	Labels       []string // KEY=VALUE
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
 	// Uploaded, if set, is told each time that the sources have become durable.
@@ -84,9 +84,9 @@ func (e *UnknownFateError) Unwrap() error { return e.Err }
 func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (string, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	ctx = content.WithTerms(ctx, content.Terms{User: options.User})
-	s := submission{client: c, sealed: sealed, options: options}
+	s := submission{client: c, sealed: sealed, options: options, wary: options.Again != 0 && sealed.mayDrift()}
 	err := c.unlessSilent(ctx, s.run)
-	err = s.despiteGitsAnswers(ctx, err)
+	err = s.despiteDrift(ctx, err)
 	if isKeyTaken(err) && sealed.resealAsEarlier(ctx) {
 		s.upload, s.earlier, s.options = nil, nil, options
 		err = c.unlessSilent(ctx, s.run)
@@ -104,6 +104,14 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 	c.restoreIfLost(ctx, sealed, s.lost)
 	c.finishing.Go(func() { c.store.Suggest(ctx, s.upload) })
 	return s.id, nil
+}
+
+// PlaceOf returns the place in its group of this client's last submission, if that has given this id. Otherwise it is 0.
+func (c *Client) PlaceOf(id string) uint64 {
+	if last := c.accepted.Load(); last.GetId() == id {
+		return last.GetPlaceInGroup()
+	}
+	return 0
 }
 
 func isKeyTaken(err error) bool { return err != nil && strings.Contains(err.Error(), wire.KeyTaken) }
@@ -141,6 +149,7 @@ type submission struct {
 	options Options
 
 	earlier    *wire.Ref // if set, the recipe of the key's build, which stands for the sealed one
+	wary       bool      // a failed build is not to be replaced before it has been compared
 	upload     *content.Upload
 	unanswered bool // the last call may have been accepted
 	id         string
@@ -263,7 +272,9 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Waits:    s.options.Waits,
 		Retain:   s.options.Retain.Microseconds(),
 		Again:    s.options.Again,
-		Follows:  s.options.Follows,
+		Wary:     s.wary,
+
+		PlaceInGroup: s.options.PlaceInGroup,
 	}
 	if request.RecipeFile = s.sealed.fileHash(); s.sealed.origin != nil {
 		if request.Source = s.sealed.origin(); s.sealed.hidesGit {

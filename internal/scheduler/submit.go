@@ -33,12 +33,11 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 			return err
 		}
 		accepted.KeptFor = t.keptFor(request).Microseconds()
-		if id := request.GetFollows(); id != "" && len(accepted.GetRequest().GetSupersede()) > 0 {
-			first, err := t.ledger.State().Build(id)
-			if err != nil {
+		accepted.PlaceInGroup = min(request.GetPlaceInGroup(), t.ledger.State().Position().Facts) // no place lies in the future
+		if request.GetWary() {
+			if err := t.refuseOtherRequest(accepted); err != nil {
 				return err
 			}
-			accepted.PlaceInGroup = leader.PlaceInGroup(first)
 		}
 		terms := admission.Terms{Returns: request.GetReturns()}
 		submit := func(reply func(leader.Submitted)) { t.leader.Submit(accepted, terms, reply) }
@@ -53,6 +52,9 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		if err == nil {
 			endTurn(ctx)
 			response, err = t.respond(submitted)
+		}
+		if response.GetId() != "" && len(accepted.GetRequest().GetSupersede()) > 0 {
+			response.PlaceInGroup, err = t.placeOf(submitted)
 		}
 		// A client that hears of lost blobs may have them, and the build waits for that.
 		if request.GetWaits() && response.GetId() != "" && len(response.GetLost()) == 0 {
@@ -77,6 +79,24 @@ func (s *scheduler) Backdate(ctx context.Context, request *wire.SubmitRequest) (
 func (t *term) keptFor(request *wire.SubmitRequest) time.Duration {
 	asked := min(request.GetRetain(), cluster.MaxRetention.Microseconds())
 	return t.leader.KeptFor(time.Duration(asked)*time.Microsecond, request.GetRequest().GetPriority())
+}
+
+// placeOf returns the place in its group of a submission that has a build. A repeated key's is the present.
+func (t *term) placeOf(submitted leader.Submitted) (uint64, error) {
+	if submitted.Verdict == state.Repeated {
+		return t.ledger.State().Position().Facts, nil
+	}
+	build, err := t.ledger.State().Build(submitted.Build)
+	return leader.PlaceInGroup(build), err
+}
+
+// refuseOtherRequest refuses a key whose build has asked for something else, even if that has failed.
+func (t *term) refuseOtherRequest(accepted *wire.BuildAccepted) error {
+	_, build, err := t.ledger.State().BuildFor(&wire.BuildAccepted{Id: accepted.GetId()})
+	if build != nil && !proto.Equal(build.GetRequest(), accepted.GetRequest()) {
+		_, err = t.respond(leader.Submitted{Verdict: ledger.Differs, Build: build.GetId()})
+	}
+	return err
 }
 
 // excuseSettings judges again a repeated key that the ledger has refused. That compares the times for which a build

@@ -770,7 +770,7 @@ type BuildAccepted struct {
 	KeptFor    int64                  `protobuf:"varint,20,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`            // microseconds after its end, in place of the retention time; or 0
 	Source     *BuildSource           `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`
 	Again      uint64                 `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"` // as in SubmitRequest. The id is then the key's, and the build may get another
-	// The accepted_index that counts for it in its group, in place of its own; or 0. See SubmitRequest.follows.
+	// The accepted_index that counts for it in its group, in place of its own; or 0. See SubmitRequest.
 	PlaceInGroup  uint64 `protobuf:"varint,24,opt,name=place_in_group,json=placeInGroup,proto3" json:"place_in_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -189,9 +189,11 @@ type SubmitRequest struct {
 	// Microseconds for which to keep the build, if that is less than the retention time; or 0.
 	Retain int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
 	// If not 0, a key whose build has failed starts a new one. It is random, and the same when the call is repeated.
-	Again         uint64       `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`
-	Source        *BuildSource `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`   // a repeated key gives the build with the one that it had
-	Follows       string       `protobuf:"bytes,24,opt,name=follows,proto3" json:"follows,omitempty"` // an earlier build of the same command, whose place in the order of the group this one takes
+	Again        uint64       `protobuf:"fixed64,22,opt,name=again,proto3" json:"again,omitempty"`
+	Source       *BuildSource `protobuf:"bytes,23,opt,name=source,proto3" json:"source,omitempty"`                                    // a repeated key gives the build with the one that it had
+	PlaceInGroup uint64       `protobuf:"varint,25,opt,name=place_in_group,json=placeInGroup,proto3" json:"place_in_group,omitempty"` // as the answer to the command's first submission has given it; or 0 for a new one
+	// With again: refuse a key whose failed build asked for something else, so that the client can choose another.
+	Wary          bool `protobuf:"varint,26,opt,name=wary,proto3" json:"wary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,11 +298,18 @@ func (x *SubmitRequest) GetSource() *BuildSource {
 	return nil
 }
 
-func (x *SubmitRequest) GetFollows() string {
+func (x *SubmitRequest) GetPlaceInGroup() uint64 {
 	if x != nil {
-		return x.Follows
+		return x.PlaceInGroup
 	}
-	return ""
+	return 0
+}
+
+func (x *SubmitRequest) GetWary() bool {
+	if x != nil {
+		return x.Wary
+	}
+	return false
 }
 
 type BackdateResponse struct {
@@ -354,8 +363,9 @@ type SubmitResponse struct {
 	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Packed digests of blobs for whose loss builds have failed lately. A mark may have hidden that from the upload.
 	Lost          []byte       `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
-	Result        *BuildResult `protobuf:"bytes,160,opt,name=result,proto3" json:"result,omitempty"` // see waits
-	Url           string       `protobuf:"bytes,270,opt,name=url,proto3" json:"url,omitempty"`       // of the build's page, if the cluster names a dashboard
+	Result        *BuildResult `protobuf:"bytes,160,opt,name=result,proto3" json:"result,omitempty"`                                   // see waits
+	Url           string       `protobuf:"bytes,270,opt,name=url,proto3" json:"url,omitempty"`                                         // of the build's page, if the cluster names a dashboard
+	PlaceInGroup  uint64       `protobuf:"varint,25,opt,name=place_in_group,json=placeInGroup,proto3" json:"place_in_group,omitempty"` // of this submission, if it names a group, even if its key has given an earlier build
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +440,13 @@ func (x *SubmitResponse) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *SubmitResponse) GetPlaceInGroup() uint64 {
+	if x != nil {
+		return x.PlaceInGroup
+	}
+	return 0
 }
 
 type BuildName struct {
@@ -1562,7 +1579,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe9\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8f\x03\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
@@ -1574,17 +1591,19 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\x12\x16\n" +
 	"\x06retain\x18\x14 \x01(\x03R\x06retain\x12\x14\n" +
 	"\x05again\x18\x16 \x01(\x06R\x05again\x12.\n" +
-	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\x12\x18\n" +
-	"\afollows\x18\x18 \x01(\tR\afollows\"*\n" +
+	"\x06source\x18\x17 \x01(\v2\x16.quarry.v1.BuildSourceR\x06source\x12$\n" +
+	"\x0eplace_in_group\x18\x19 \x01(\x04R\fplaceInGroup\x12\x12\n" +
+	"\x04wary\x18\x1a \x01(\bR\x04waryJ\x04\b\x18\x10\x19\"*\n" +
 	"\x10BackdateResponse\x12\x16\n" +
-	"\x06period\x18\x01 \x01(\rR\x06period\"\xb4\x01\n" +
+	"\x06period\x18\x01 \x01(\rR\x06period\"\xda\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\fR\x04lost\x12/\n" +
 	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x11\n" +
-	"\x03url\x18\x8e\x02 \x01(\tR\x03url\":\n" +
+	"\x03url\x18\x8e\x02 \x01(\tR\x03url\x12$\n" +
+	"\x0eplace_in_group\x18\x19 \x01(\x04R\fplaceInGroup\":\n" +
 	"\tBuildName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +

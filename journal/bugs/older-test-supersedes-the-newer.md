@@ -6,7 +6,7 @@
 
 **Cause.** A group's builds were ordered by their acceptance, and each round of the command is a build of its own.
 
-**Fix.** A later round names the command's first build, and the ledger records that it has the place of that one in the group.
+**Fix.** A later round names the place of the command's first submission, and the ledger records that as its place in the group. The first version [named the first build](retried-test-took-an-old-place.md).
 
 **Rejected.** *A look for newer builds before each round.* The machine can stall between the look and the submission.
 
