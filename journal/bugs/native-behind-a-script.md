@@ -12,4 +12,4 @@
 
 **Cost.** The tracer makes two reads for each argument of each program in a custom edge. Other steps pay nothing. That was not timed. A nested configuration that only tries the flag is refused too.
 
-**Not seen.** What runs in the generator, where many projects try the flag and then leave it off. A response file that is gone again when the edge ends. And anything in a step that is not traced, or on a builder of 0.10.
+**Not seen.** What runs in the generator, where many projects try the flag and then leave it off. A response file that is gone again when the edge ends, for which `TestTranslationRefusesTheBuildersProcessorInARemovedResponseFile` is marked. And anything in a step that is not traced, or on a builder of 0.10.

@@ -8,7 +8,7 @@
 
 **Fix.** With no choice of tests, the command fails if a custom edge is broken that links one of CMake's programs, or follows one. All other tests still run. Meson's list is fixed when it configures.
 
-**What is left.** No one can tell what a command would have done. To fail for every broken custom edge would break the promise that the exit code follows the tests, as when only a manual cannot be built. So a broken command that needs no program, such as a script that adds tests, still gives only the note that a step has failed. So does any of them with `-R`.
+**What is left.** No one can tell what a command would have done. To fail for every broken custom edge would break the promise that the exit code follows the tests, as when only a manual cannot be built. So a broken command that needs no program, such as a script that adds tests, still gives only the note that a step has failed. So does any of them with `-R`. `TestAllTestsDoNotPassWithoutThoseThatABrokenScriptWouldAdd` is marked for that.
 
 **Test.** `TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd`.
 

@@ -133,3 +133,14 @@ func TestAFailureIsNotBlamedOnTimesAfterAFewRuns(t *testing.T) {
 		case $(ipcs -q | grep -c ^0x) in 1 | 3 | 5) false; esac`}}.write(t)
 	contains(t, "failure", expectTests(t, w, 1, "a:failure").Failure.Message, "passed by chance")
 }
+
+func TestAllTestsDoNotPassWithoutThoseThatABrokenScriptWouldAdd(t *testing.T) {
+	testkit.KnownBug(t, "tests-of-a-broken-program", "the command has passed")
+	w := suiteCase{
+		cmake: "add_test(good app)\nadd_custom_target(listing ALL sh ${CMAKE_SOURCE_DIR}/list)",
+		files: names{"list": `cat absent && echo "add_test(bad false)" >>CTestTestfile.cmake`},
+	}.write(t)
+	if w.Quarry("test", "p/build.json").Code == 0 {
+		t.Error("the command has passed")
+	}
+}

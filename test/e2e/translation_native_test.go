@@ -1,6 +1,10 @@
 package e2e_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
 
 func TestTranslationRefusesTheBuildersProcessorBehindAScript(t *testing.T) {
 	const refusal = "-march=native means the processor"
@@ -17,4 +21,12 @@ func TestTranslationRefusesTheBuildersProcessorBehindAScript(t *testing.T) {
 			files: names{"p/a.c": "", "p/flags": "-march=native", "p/script": c.script},
 		}.check)
 	}
+}
+
+func TestTranslationRefusesTheBuildersProcessorInARemovedResponseFile(t *testing.T) {
+	testkit.KnownBug(t, "native-behind-a-script", "exited with 0")
+	translated{
+		edges: "build a.o: sh ../a.c\n  c = sh ../script", failure: "-march=native means",
+		files: names{"p/a.c": "", "p/script": "echo -march=native >f; cc -c ../a.c -o a.o @f; rm f"},
+	}.check(t)
 }
