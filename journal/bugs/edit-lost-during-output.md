@@ -14,3 +14,5 @@
 `--events` and `timeline -o` are left as they were, since a caller often holds open the empty file that it made for them. macOS has no leases, NFS refuses them for other reasons too, and only a file's owner gets one. There the write is lost as with any rename.
 
 **Tests.** `TestAnEditAfterTheGuardHasLookedIsPutBack`, `TestAFileThatAppearsMeanwhileIsNotReplaced`, `TestAFileThatIsOpenForWritingIsNotTakenAway`.
+
+**Marked.** `TestAClientWithoutLeasesLosesNoWriteToAnOpenOutput` shows the loss with the client for macOS.

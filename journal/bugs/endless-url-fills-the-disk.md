@@ -12,3 +12,5 @@ If none gives the file, that is still a fault of the builder, with each URL's an
 **Test.** `TestAURLThatWouldFillTheDiskLeavesTheOthersTheirTurn`.
 
 **Cost.** One `statfs` for each MiB that is downloaded.
+
+**Marked.** `endless_url_fails_as_builder_lost.py`, in `test/known`, shows that `builder_lost`.

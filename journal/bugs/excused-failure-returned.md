@@ -12,3 +12,5 @@ With no fault, its events said that the step had failed, in a build that succeed
 **Test.** `TestAFailureThatABuildMayExcuseIsNoEvent`.
 
 **Cost.** A build that keeps going tells of such a failure only at its end.
+
+**Marked.** While the build runs, `logs` still gives the log of the excused run, with no note. `timeline` calls the step failed, also after the build has succeeded. `TestAFailureThatABuildHasExcusedIsNotShown` shows the first. It asks `why` too, which was suspected, but did not speak of a failure.

@@ -14,3 +14,5 @@ The checksum travels in the text that names the attempt, which clients of 0.10 h
 **Test.** `TestAReaderGoesOnInAStoredLogOnlyIfItHasSeenItsStart`.
 
 **Cost.** A checksum of 1 MiB at most for each reader. Two runs on one builder whose first MiB is the same are still taken for one.
+
+**Marked.** `TestAReaderTellsApartTwoRunsWithOneLongStart` shows that.

@@ -13,3 +13,5 @@ Found by an audit of the open bugs.
 **Not covered.** A step that lists the whole tree and also takes names from `.git/refs` misses other branches and their tags, which may not be uploaded.
 
 **Tests.** `TestAProjectFindsItsTagsAndHooksInGit`, `TestWhatStepsGetOnlyInPartFailsTheBuild`. `TestAProjectMayInstallAHookThatTheCheckoutHas` passed before too, and guards against a needless failure.
+
+**Marked.** `TestAProjectThatListsItsWholeTreeMissesNoBranch` shows what is not covered.

@@ -13,3 +13,5 @@ Found by two testers of the clients.
 **Not covered.** `apply` and `hash-object` do not get attributes from outside the project's files, or the user's filters.
 
 **Tests.** `TestAnUnknownSettingRefusesTheCommandsThatMayReadIt`, `TestTheseCheckoutsGetAnswers`, which has an ordinary user's 40 settings, and `TestRandomWalksGetGitsAnswersOrRefusals`.
+
+**Marked.** `TestGitHashesAFileThroughTheUsersFilter` shows what is not covered.

@@ -18,3 +18,5 @@ A node that has moved alone loses nothing, because its peers delete its last cla
 **Cost.** If all cache nodes change machines at one stop, the folders of that moment stay until an operator deletes the claims that the logs name. Release 0.10 takes the new note for a damaged one, so a node that goes back to it forgets its claims too.
 
 **Limit.** An image is still taken for its original if one of its cache nodes shows no other sign, as with a snapshot of a volume that is mounted on the same machine, or has an empty directory. It then has all that the restarted original has, and that must collect. An image from before a node's first start with this release has no signs to compare.
+
+**Marked.** `TestAnImageWithEmptyCacheDirectoriesCollectsNothingOfItsOriginals` shows the empty directory. An image on the same machine has no test, since it would be the same as a restart.

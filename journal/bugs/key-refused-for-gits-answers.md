@@ -19,3 +19,5 @@ The leader lets a repeat pass that asks for no more time: a `batch` build withou
 
 **Cost.** Only a refused key costs anything: a few reads and one or two more submissions. Any new tag in the commit's own history gives a new build, also one that `describe` would pass over. Answers in a recipe that the submitted one only refers to are still held against the key.
 A `batch` repeat that leaves out the first one's `--retain` gets that build, which is kept for the shorter time.
+
+**Marked.** `TestAKeyKeepsItsBuildWhenGitsAnswersChangeHarmlessly` shows the tag, and the recipe that is only referred to.

@@ -15,3 +15,5 @@ A failure that comes just too late for its build's result keeps its log in the s
 **Tests.** `TestTheLogsOfFailedAttemptsOutlastAFailoverAndADivision`, `TestTheNextLeaderKeepsTheLogsOfABuildThatHasJustBeenCancelled`, `TestAPinKeepsTheLogsOfAttemptsAndOfStoppedSteps` and `TestLogsFailsForALogThatItLacks`. The ledger's rules have theirs in `ledger/state/stops_test.go`.
 
 **Cost.** One more fact for each failed build, and a new trait in the stored form of an entry, from protocol 11 on. `logs` of a step that was silent when its build ended exits with 2, since that cannot be told from a builder that has restarted.
+
+**Marked.** A stopped step's log is lost if its builder dies before it is stored, even if `logs` has shown it. `TestAStoppedStepsLogOutlastsItsBuilder` shows that.

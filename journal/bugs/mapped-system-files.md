@@ -14,7 +14,7 @@ The kernel moves those times only at the first write to a clean page.
 
 **Cost.** One more system call for each file that is hashed, and a wait for the disk if the file was just written. Unmeasured.
 
-**What is left.** While the mapping is open, the image keeps its digest, and what is recorded meanwhile stays. Only the [hourly reading](unverified-files.md) may find it and quarantine those results. `TestAWriteThroughAnOpenMappingIsNoticed` shows it.
+**What is left.** While the mapping is open, the image keeps its digest, and what is recorded meanwhile stays. Only the [hourly reading](unverified-files.md) may find it and quarantine those results. Without FUSE that is still so for a run that is not observed, and `TestAWriteThroughAMappingVoidsARunThatWasNotObserved` is marked for it.
 On tmpfs and overlays, `sync_file_range` reaches no pages to write back, so there the old hash can still outlast the mapping, until that reading.
 
 A read lease is refused while a file is open for writing, which would tell which files to compare. But only a file's owner or root may take one, and a later open would need a watch for `IN_OPEN`, which every reader trips. That was not built.

@@ -13,3 +13,5 @@
 **Test.** `TestALaterBuildOfAnOlderCommandDoesNotSupersedeANewerCommands`.
 
 **Cost.** A new field in a build's record, which counts from protocol 11. A job's next command, such as `quarry build`, still takes a new place.
+
+**Marked.** `TestAnOlderJobsNextCommandSupersedesNoNewerCommitsBuild` shows that the next command then cancels the newer commit's build.

@@ -13,3 +13,5 @@ To go by the ledger's count of failed runs would need no builder. But the count 
 **Tests.** `TestABuilderKeepsAFailureUntilTheLedgerHasItForTheLastInheritedBuild`, and `TestAKeptFailureHoldsUpNoNextAttemptAndCountsOnce` for what must not change.
 
 **Cost.** A builder with such a report takes longer to drain or to move. If it dies too, before the second epoch, the step may still run again, as a crashed one may. A build that came between the two epochs may get the kept failure in place of a run of its own.
+
+**Marked.** `TestABuildThatCameAfterAKeptFailureGetsARunOfItsOwn` shows the last of those.

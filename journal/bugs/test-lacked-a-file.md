@@ -16,3 +16,5 @@
 **What is still assumed.** No compile, link or archive writes, without declaring it, one of the paths that CTest, Meson, the loader and Python probe in every test. And with `^PROGRAM` and `PRE_TEST`, the program lists its cases on the narrow tree.
 
 **Tests.** `TestATestFindsAllThatTheWholeTreeHas`, `TestATestsLookCountsThoughCTestHasMadeItToo` and `TestATestThatWasNotChosenRunsOnce`.
+
+**Marked.** `TestAChosenProgramListsItsCasesOnTheWholeTree`: a program that has a case for each plugin that it finds passes, though that case fails on the whole tree.

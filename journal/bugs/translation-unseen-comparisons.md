@@ -34,4 +34,5 @@ A compile that names `/tmp/.cache` gets it too.
 **Tests.** `TestTranslatedEdgeComparesTimesWithNoSign`, `TestTranslatedProgramsFindTheOrderOfAnEdgesFiles` and `TestTranslatedEdgesFindTheCacheWithNoSign`.
 Also `TestTranslatedEdgeComparesTheGeneratorsFilesWithNoSign` and those of `translation_trial_test.go`.
 These are expected to fail: `TestTranslatedProgramComparesSourcesThatItHasOpened`, `TestTranslatedGeneratorChecksTheTimesOfSourcesThatItHasAskedAbout`,
-`TestTranslatedEdgeAsksWhetherThreeSourcesHaveOneOrder` and `TestTranslatedEdgeNotesAnOrderBesideTheClock`.
+`TestTranslatedEdgeAsksWhetherThreeSourcesHaveOneOrder`, `TestTranslatedEdgeNotesAnOrderBesideTheClock`,
+`TestTranslatedCompileComparesTheTimesOfSources` and `TestTranslatedTestComparesTheTimesOfModulesThatItImports`.

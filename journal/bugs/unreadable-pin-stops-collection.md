@@ -16,3 +16,5 @@ If it cannot name a pin's blobs, it tells the collecting node to leave those fol
 **Cost.** A new leader sees the renewal later, so each failover keeps the folders of one more retention time until the pin is mended.
 
 **Limit.** This covers pins of stored content that are not lost. A build's pin is named by its stored list, so no directory holds it up. If that list itself cannot be read, collection still waits, because a build's content can come after a renewal.
+
+**Marked.** `TestAPinnedBuildWhoseListCannotBeReadHoldsUpNoLaterContent` shows that.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Cost.** None.
 
 **Test.** `TestSourcesAreGitsOwnListInRandomCheckouts`, in four of its kinds.
+
+**Marked.** `quarry ninja` still takes every path with `/.git/` in it for git's own, in `layout.IsGits`. So it sends no source from such a worktree, and each edge fails on the cluster and then runs on the user's machine. The script `below_a_git_directory` shows that.

@@ -91,3 +91,11 @@
 | [A flaky test passed, though two of its runs had failed](../flaky-test-blamed-on-times.md) | Four runs were too few to blame the sources' times. |
 | [A retried job was refused its key](../key-refused-for-gits-answers.md) | Git's answers, the client's program and the settings are not held against it. |
 | [An older `quarry test --supersede` cancelled a newer commit's](../older-test-supersedes-the-newer.md) | Its later builds have the place of its first. |
+| [`timeline` gives the time after the last step to no step](../timeline-loses-its-tail.md) | open |
+| [Usage forgets the steps from before a failover](../usage-forgets-at-a-failover.md) | open |
+| [Usage misses a shortage of memory](../usage-misses-short-memory.md) | open |
+| [A quick step's share of flaky runs is too high](../flaky-share-is-too-high.md) | open |
+| [The dashboard shows a disabled GoogleTest case as passed](../dashboard-passes-a-disabled-case.md) | open |
+| [A step's page shows only 20 outputs](../dashboard-hides-outputs.md) | open |
+| [The dashboard does not find a step by its route](../search-ignores-routes.md) | open |
+| [A proxy's own page makes the dashboard show an error of JavaScript](../proxys-page-shows-a-script-error.md) | open |

@@ -136,3 +136,4 @@
 | [A preset's old value passed for a `-D`](../untyped-value-of-a-preset.md) | A command that was seen gives the options. |
 | [Edits of a source were called harmless](../edits-called-harmless.md) | Each change that the generator can see has a replay. |
 | [A dropped option was refused for good, and a renamed one was dropped](../dropped-option-is-refused-for-good.md) | An option goes only by the user's run. |
+| [`--redo` keeps no copy of a file that a server overwrites](../redo-misses-a-servers-write.md) | open |

@@ -92,3 +92,6 @@
 | [Settings of git's gave false answers](../git-settings-passed-for-harmless.md) | The list is of the harmless ones. |
 | [A submodule's other branches were uploaded](../submodule-status-leaks.md) | Such a description is withheld. |
 | [A project found no tags and no hooks in `.git`](../git-had-no-tags.md) | They have their true names, or the listing fails. |
+| [A translated `make` does not notice a `touch`](../translation-misses-a-touch.md) | open |
+| [`init` needs a cluster for a Go outside `/usr`](../go-init-needs-a-cluster.md) | open |
+| [A cleanup that cannot run goes unnamed beside another failure](../cleanup-goes-unnamed.md) | open |
