@@ -118,3 +118,43 @@ func TestAProxysOwnErrorPageIsExplained(t *testing.T) {
 		t.Errorf("the page says %q", shown)
 	}
 }
+
+func TestCompareChoosesAnEarlierBuildOfTheSameProject(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "compare-picks-another-project", "is compared with the other project's")
+	b := startBrowser(t)
+	w := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1").Workspace(t)
+	build := func(project, text string) string {
+		w.Write(project+"/build.ninja", "rule cc\n  command = cc -c $in -o $out\nbuild "+project+".o: cc main.c\n")
+		w.Write(project+"/main.c", "int "+text+";\n")
+		return harness.Decode[harness.Build](t, w.JSON(0, "ninja", "-C", project)).ID
+	}
+	build("a", "one")
+	other, last := build("b", "two"), build("a", "three")
+	b.open(serve(t, w) + "compare?second=" + last)
+	b.await("#pair", last)
+	if strings.Contains(b.text("#pair"), other) {
+		t.Error("the build is compared with the other project's")
+	}
+}
+
+func TestWhyKnowsTheHistoryOfAStepThatHasBecomeAnothersTwin(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "twins-share-a-history", "no earlier run")
+	w := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1").Workspace(t)
+	file := w.WriteRecipe("build.json", harness.Recipe{
+		Outputs: harness.Names{"a": "./a/build.json^out", "b": "./b/build.json^out"},
+	})
+	build := func(a, b string) string {
+		for name, text := range map[string]string{"a": a, "b": b} {
+			w.Write(name+"/main.c", text)
+			w.WriteRecipe(name+"/build.json", harness.Only(harness.Shell("cp c out", harness.Inputs{"c": "./main.c"})))
+		}
+		return w.Build(file).ID
+	}
+	build("one", "two")
+	why := w.Quarry("why", build("same", "same"), "a^only").Expect(t, 0).Stdout
+	if !strings.Contains(why, harness.Digest("one")) {
+		t.Errorf("why says: %s", why)
+	}
+}

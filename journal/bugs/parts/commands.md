@@ -99,3 +99,5 @@
 | [A step's page shows only 20 outputs](../dashboard-hides-outputs.md) | open |
 | [The dashboard does not find a step by its route](../search-ignores-routes.md) | open |
 | [A proxy's own page makes the dashboard show an error of JavaScript](../proxys-page-shows-a-script-error.md) | open |
+| [Compare picks the build of another project](../compare-picks-another-project.md) | open |
+| [Steps that have become identical have no history](../twins-share-a-history.md) | open |

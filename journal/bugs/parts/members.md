@@ -56,3 +56,4 @@
 | [A cluster with the same addresses collected another's pinned content](../same-addresses-other-cluster.md) | A directory remembers its ledgers through a change of key. |
 | [A restore failed an accepted build that had yet to fetch](../backup-lacks-prefixes.md) | A backup holds the allowed prefixes. |
 | [After a restore, a large build succeeded without the output of a step that it needed](../restore-trusts-stamps.md) | A restore takes no hit for stamped. |
+| [A restored cluster with non-voters does not get ready](../restored-non-voters-hang.md) | open |
