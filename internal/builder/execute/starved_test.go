@@ -109,6 +109,7 @@ func TestAShortageThatANeighbourCausedCountsAfterItHasPassed(t *testing.T) {
 func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	const (
 		sound, fault, failed, again = "a success", "a fault", "a failure", "a failure with another try"
+		unsure                      = "another try only if the builder is unguarded"
 		full, noFork                = "cat: write error: No space left on device", "sh: 0: Cannot fork"
 	)
 	limits := sandbox.Limits{DiskBytes: 1 << 30, Processes: 4096}
@@ -123,8 +124,10 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		want  string
 	}{
 		{exited(0), full + noFork, roomy, sound},
-		{exited(1), full, roomy, again},
-		{exited(1), full, tight, again},
+		{exited(1), full, roomy, unsure},
+		{exited(1), full, tight, unsure},
+		{exited(1), noFork, roomy, unsure},
+		{exited(1), noFork, tight, again},
 		{exited(1), "", tight, failed},
 		{exited(0), "", tight, sound},
 		{exited(0), full, tight, sound},
@@ -144,23 +147,29 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{sandbox.Exit{Ending: sandbox.Exited, Intruder: syscall.SIGTERM}, "", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Intruder: syscall.SIGUSR1}, "", roomy, again},
 		{unheld, "checking for fallocate... yes\n" + full, roomy, sound},
-		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, again},
-		{exited(128 + int(syscall.SIGHUP)), "", roomy, again},
+		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, unsure},
+		{exited(128 + int(syscall.SIGHUP)), "", roomy, unsure},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGSEGV}, "", roomy, failed},
 	} {
-		output := &log{Buffer: new(steplog.Buffer)}
-		_, _ = output.Write([]byte(c.log))
-		err, got := judge(c.exit, output, c.found, limits, false), fault
-		switch _, own := errors.AsType[*step.Failure](err); {
-		case err == nil:
-			got = sound
-		case errors.Is(err, ErrKilled):
-			got = again
-		case own:
-			got = failed
-		}
-		if got != c.want {
-			t.Errorf("case %d is %s (%v), want %s", i, got, err, c.want)
+		for isGuarded, ifUnsure := range map[bool]string{false: again, true: failed} {
+			want := c.want
+			if want == unsure {
+				want = ifUnsure
+			}
+			output := &log{Buffer: new(steplog.Buffer)}
+			_, _ = output.Write([]byte(c.log))
+			err, got := judge(c.exit, output, c.found, limits, isGuarded), fault
+			switch _, own := errors.AsType[*step.Failure](err); {
+			case err == nil:
+				got = sound
+			case errors.Is(err, ErrKilled):
+				got = again
+			case own:
+				got = failed
+			}
+			if got != want {
+				t.Errorf("case %d (guarded: %t) is %s (%v), want %s", i, isGuarded, got, err, want)
+			}
 		}
 	}
 }
