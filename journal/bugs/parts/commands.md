@@ -91,6 +91,11 @@
 | [A flaky test passed, though two of its runs had failed](../flaky-test-blamed-on-times.md) | Four runs were too few to blame the sources' times. |
 | [A retried job was refused its key](../key-refused-for-gits-answers.md) | Git's answers, the client's program and the settings are not held against it. |
 | [An older `quarry test --supersede` cancelled a newer commit's](../older-test-supersedes-the-newer.md) | Its later builds have the place of its first. |
+| [A retried `quarry test --supersede` was cancelled by an earlier build](../retried-test-took-an-old-place.md) | The place in a group belongs to the submission. |
+| [A repeated key gave a shallow clone's version to a full clone](../key-kept-a-shallow-version.md) | The history is compared too. |
+| [After a tag, a job's second retry cancelled the build of its first](../retry-cancelled-its-own-build.md) | A failed build is compared before it is replaced. |
+| [After an upgrade, a retried `quarry test --key` exited with 2](../upgraded-test-refused-its-key.md) | Another program's recipe gets a key of its own. |
+| [In a hook of a linked worktree, an exported tree lost a source](../export-in-a-hook-lost-a-source.md) | `GIT_DIR` alone names no directory that has none of the tracked files. |
 | [`timeline` gives the time after the last step to no step](../timeline-loses-its-tail.md) | open |
 | [Usage forgets the steps from before a failover](../usage-forgets-at-a-failover.md) | open |
 | [Usage misses a shortage of memory](../usage-misses-short-memory.md) | open |

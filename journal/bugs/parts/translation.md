@@ -63,6 +63,7 @@
 | [`//go:embed` did not compile with Go 1.24 or 1.25](../go-embed-on-older-go.md) | An outline ends with a declaration. |
 | [A Go workspace behind a link was passed over](../go-workspace-behind-a-link.md) | `init` asks go in both directories, and refuses if they differ. |
 | [A Go file whose name is not UTF-8 was dropped](../go-drops-odd-names.md) | go sees the name, and the package is refused if it needs the file. |
+| [A Go file that go passes over failed all tests for its name](../go-odd-name-failed-all-tests.md) | Vet's step does not ask for it. |
 | [A Go test that left a process passed](../go-test-leaves-a-process.md) | Its output is read to the end, for as long as go waits. |
 | [A chosen test waits for every custom command](../chosen-test-waits.md) | open |
 | [A target that `init` was given fails for another target's command](../named-target-runs-others.md) | open |
