@@ -7,6 +7,7 @@
 | Only death moves a build | Rejected. A faulty link must add at most 5 s, and a scheduler that is cut from a cell still sends pulses. |
 | Dismiss it as before, and hand its builds out only where there is room | Rejected. The end of its stream ends its owner, so even the builds that come back state their wants again. |
 | **Death takes all. One that lives keeps its stream, and passes builds on while another has time** | Chosen. It is the way in which a leader already shed its own. Up to 16 builds go at once as before, and so do all after 20 s without any progress. |
+| Never pass on a check, or a build that has moved before | Tried, and taken out. More than 16 of those [stayed on a crippled follower](bugs/checks-stay-on-a-crippled-follower.md). They now go last. |
 | Also leave a build that waits for memory or a processor where it is | Tried, and taken out. In the last part of an overload the idle schedulers are what finishes those builds. One run finished 35 in 43 s, where one without that rule finished 58 in 21 s. |
 
 **Method.** `load stand-in-overload` with 40,000 steps, at 3 and then at 6 builds a second for 60 s. Five schedulers of 1 GiB shared three cores, and the caches and the driver a fourth. The machine was busy, so only counts are given.
@@ -19,7 +20,7 @@ In the first two pairs the three voters shared one core. In the others the two h
 | 3 | 0, then 0 | 62, then 104 | 4, then 4 | 16 of 190, then 46 of 213 |
 | 4 | 0, then 0 | 59, then 99 | 0, then 0 | 68 of 224, then 49 of 245 |
 
-**What that shows.** The large moves are gone. It shows no gain in what is carried. At this size an evaluator holds under 100 builds, and a run's outcome depends most on how many were admitted. The large farm was not run again.
+**What that shows.** The large moves are gone. It shows no gain in what is carried. At this size an evaluator holds under 100 builds, and a run's outcome depends most on how many were admitted. The large farm was not run again, and these runs were not repeated once builds could move twice.
 
 **What is left.**
 
@@ -27,3 +28,5 @@ In the first two pairs the three voters shared one core. In the others the two h
 - Once slow evaluators bring the facts under 2,000 a second, the leader no longer counts as busy. It and the hosts then take builds, and admission counts their room. In pair 3, cells were replaced soon after. Sparing them for longer would also take away their help at the end.
 - While a host is barred, an evaluator gets its cells and stops taking builds, which loads the remaining one.
 - The builds of a dead evaluator still go to full ones if all are full.
+- In each tick of 0.1 s, a scheduler takes at most one build for every two of its processors from one that lives. So two schedulers with two processors take 20 a second, and two with eight take 80. Hundreds of builds on a crippled follower can thus lose more than the 5 s that a faulty link may add. This is from reading the code.
+- A scheduler that is on probation, or has half of its memory in use, takes none of them.

@@ -27,7 +27,8 @@ func (l *Leader) rescue(e *Evaluator) (dismissed bool) {
 	}
 	dead := e.silentFor >= e.patience()-troubleAfter || l.standstill(e) >= maxStandstill
 	if !dead && len(e.builds) > fewBuilds {
-		l.passOn(e, fewBuilds, func(b *Build) bool { return !b.moved })
+		l.passOn(e, fewBuilds, (*Build).movesCheaply)
+		l.passOn(e, fewBuilds, func(*Build) bool { return true }) // or the others would keep it from being dismissed
 		return false
 	}
 	if e.probation > 0 {
@@ -38,34 +39,40 @@ func (l *Leader) rescue(e *Evaluator) (dismissed bool) {
 	return true
 }
 
+// movesCheaply is false for a check, whose reruns would be repeated, and for a build that has left a follower before,
+// since the cause may be its own.
+func (b *Build) movesCheaply() bool { return !b.moved && !b.isCheck() }
+
+func (b *Build) isCheck() bool { return b.Record.GetRequest().GetCheck() }
+
 // shed passes on what the leader took in a rush, or had as a follower.
 func (l *Leader) shed(own *Evaluator) {
-	rests := func(b *Build) bool { return b.Status.Rested && b.Status.Activity == shard.Resting }
+	rests := func(b *Build) bool { return b.Status.Rested && b.Status.Activity == shard.Resting && !b.isCheck() }
 	l.passOn(own, ownBuilds, rests)
 }
 
 // passOn moves some builds for as long as others have time, until so many are left.
-// The youngest go first: they have longest to run. A check stays, since its reruns would be repeated.
+// The youngest go first: they have longest to run.
 func (l *Leader) passOn(from *Evaluator, left int, may func(*Build) bool) {
 	if len(from.builds) <= left || len(l.unassigned) > 0 {
 		return
 	}
 	for _, b := range slices.Backward(from.sorted()) {
-		if !may(b) || b.homeOnly || b.finishing || b.Record.GetRequest().GetCheck() {
+		if !may(b) || b.homeOnly || b.finishing {
 			continue
 		}
 		// Half of the processors stay free for new builds.
 		hasRoom := func(e *Evaluator) bool { return 2*e.starting < e.load.Processors }
-		if len(from.builds) <= left || !l.move(b, hasRoom) {
+		// An evaluator that has given up on this build may still take the next.
+		if len(from.builds) <= left || !l.move(b, hasRoom) && b.gaveUp.by == nil {
 			return
 		}
 	}
 }
 
-// relieve moves a stalled build to an evaluator that has time for it. It leaves a follower only once, since the
-// cause may be the build's own, and never in the midst of a check.
+// relieve moves a stalled build to an evaluator that has time for it.
 func (l *Leader) relieve(b *Build) {
-	if b.Status.Activity == shard.AwaitingLedger || !b.moved && !b.Record.GetRequest().GetCheck() {
+	if b.Status.Activity == shard.AwaitingLedger || b.movesCheaply() {
 		l.move(b, func(*Evaluator) bool { return true })
 	}
 }
