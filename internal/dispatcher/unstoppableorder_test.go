@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/route"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -122,4 +123,19 @@ func TestAWideUnstoppableStepThatWaitsHoldsBackNoHigherPriority(t *testing.T) {
 	f.submitForCI(wire.Batch, "wide", link...)
 	f.submitForCI(wire.Urgent, "rest", release[1:]...)
 	f.wantHeld("[r:4]")
+}
+
+func TestAWideUnstoppableStepGetsPastABacklogOfAHigherPriority(t *testing.T) {
+	testkit.KnownBug(t, "unstoppable-behind-a-higher-backlog", "wide is not running")
+	f := newFarm(t)
+	backlog, link := f.stoppedTwice(series("n", 40)...), f.stoppedTwice(wide("wide", 6))
+	f.elect()
+	b := f.addBuilder("b", 8)
+	f.submitForCI(wire.Normal, "backlog", backlog...)
+	f.submitForCI(wire.Batch, "wide", link...)
+	for i := 0; i < 30 && b.count("wide") == 0; i++ {
+		f.succeed(b)
+		f.pass(20 * time.Second)
+	}
+	f.succeedAt("wide")
 }

@@ -92,6 +92,7 @@
 | [A wide step that had been stopped twice starved behind narrow ones](../wide-unstoppable-step-starves.md) | Those that wait ahead of a step count against it. |
 | [An urgent build waited behind batch steps that had been stopped twice](../urgent-waits-for-unstoppable-steps.md) | Their order goes by priority, and a raised step may take all slots but one. |
 | [A step that cannot be stopped again can keep out a wide one](../unstoppable-beside-wide-steps.md) | open |
+| [A step that was stopped twice can wait behind a backlog of a higher priority](../unstoppable-behind-a-higher-backlog.md) | open |
 | [Loans of over 1 GiB never arrived](../large-loans-never-arrive.md) | They go in parts. |
 | [Waiting steps killed a small host of cells](../small-host-of-cells.md) | The smallest scheduler sets their memory. |
 | [`logs -f` glued two attempts' logs together](../followed-log-spliced.md) | A reader goes on in a stored log only if it has seen its start. |
