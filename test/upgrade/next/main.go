@@ -34,7 +34,7 @@ var nextRelease = []struct{ file, after, insert string }{
 	{"internal/version/version.go", "const Protocol = ", "1 + "},
 	{"internal/step/behaviour.go", "const Behaviour = ", "1 + "},
 	{"internal/step/behaviour.go", "BehaviourAt = map[int]int{", fmt.Sprint(version.Protocol+1, ": Behaviour, ")},
-	{"internal/client/submit.go", "Canary: s.options.Canary", `, Novel: s.options.Key == "novel"`},
+	{"internal/client/submit.go", "Canary: o.Canary", `, Novel: o.Key == "novel"`},
 	{"internal/ledger/state/rules.go", "switch kind := fact.GetKind().(type) {", `
 		case *wire.Fact_Novel:
 			return a.addRule(&wire.QuarantineRule{Key: "novel", Builder: "novel"})`},
