@@ -8,8 +8,10 @@
 
 **Fix.** The list outlasts the key, since a real change of key keeps the ledger. The second cluster deletes nothing there, and `status` says why.
 
-**A wrong guess.** That keeping the list was enough. A ledger that an operator has begun may take a directory over, and a rehearsal is most often a *restored* cluster, which counts as that. A real restore sets the list aside, so it needs no such right. The right now holds only under the key with which the directory's own ledger has last spoken.
+**What is still open.** A ledger that an operator has begun may take a directory over, and a *restored* cluster counts as that. So a restored rehearsal at the same addresses, on its original's directory, still collects there after a retention time. It keeps the pins that its backup had.
 
-**Cost.** One write of a small file after a change of key. If an operator changes the key *and* overrules the wait with an empty ledger, before any leader has spoken, the cache nodes keep the old content until they are emptied.
+**A fix that failed.** We first allowed that only under the key with which the directory's own ledger had last spoken. `TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent` then failed: a real restore whose operator [forgets one directory](directory-misses-a-restore.md) looks just the same to the node, and must go on collecting. Only the operator knows whether the original will return, so a fix must ask: the node could refuse such a directory until `cluster restore --data` has been run on it.
 
-**Test.** `TestOnlyItsOwnLedgerHasADirectorysContentDeletedUnderAnotherKey`.
+**Cost.** None.
+
+**Tests.** `TestOnlyItsOwnLedgerHasADirectorysContentDeletedUnderAnotherKey`. `TestARestoredRehearsalDeletesNothingInItsOriginalsDirectory` is marked.

@@ -25,11 +25,9 @@ const (
 // Only a ledger knows which content its builds and pins need. One that a permit has founded began with an empty cache.
 // So if the directory served another before, the cluster was founded twice, and the content is not the newcomer's to
 // delete. A ledger that an overrule or a restore has begun does take it over, since an operator has said so.
-// But that goes only for the key under which the directory has last served: under another, it may be the wrong one.
 type ledgers struct {
 	files vfs.FS
 	path  string
-	key   string // of the cluster that has the directory now
 
 	mu       sync.Mutex
 	note     ledgersNote
@@ -38,7 +36,7 @@ type ledgers struct {
 
 type ledgersNote struct {
 	Version    int              `json:"version"`
-	Cluster    string           `json:"cluster"` // the key under which one of them has last spoken
+	Cluster    string           `json:"cluster"` // the key under which it was begun
 	Identities []uint64         `json:"identities"`
 	Checksum   cluster.Checksum `json:"checksum,omitzero"`
 }
@@ -50,7 +48,7 @@ func (n ledgersNote) sum() cluster.Checksum {
 
 // openLedgers begins afresh if the note is absent or damaged. A new key keeps the ledger, and so the note.
 func openLedgers(files vfs.FS, nodeDir, key string) (*ledgers, error) {
-	l := &ledgers{files: files, key: key, path: files.PathJoin(nodeDir, witness.Dir, ledgersFile)}
+	l := &ledgers{files: files, path: files.PathJoin(nodeDir, witness.Dir, ledgersFile)}
 	data, err := readNote(files, l.path)
 	if json.Unmarshal(data, &l.note) != nil || l.note.sum() != l.note.Checksum {
 		l.note = ledgersNote{Version: ledgersVersion, Cluster: key}
@@ -62,14 +60,11 @@ func openLedgers(files vfs.FS, nodeDir, key string) (*ledgers, error) {
 func (l *ledgers) admits(identity uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	known, sameKey := slices.Contains(l.note.Identities, identity), l.note.Cluster == l.key
-	byOperator := sameKey && rejoin.Era(identity) > 0 // the identity is the first term
-	if l.stranger = !known && !byOperator && len(l.note.Identities) > 0; l.stranger || known && sameKey {
+	known, byOperator := slices.Contains(l.note.Identities, identity), rejoin.Era(identity) > 0 // it is the first term
+	if l.stranger = !known && !byOperator && len(l.note.Identities) > 0; l.stranger || known {
 		return known
 	}
-	if l.note.Cluster = l.key; !known {
-		l.note.Identities = append(l.note.Identities, identity)
-	}
+	l.note.Identities = append(l.note.Identities, identity)
 	l.note.Checksum = l.note.sum()
 	encode := func(string) ([]byte, error) { return json.Marshal(l.note) }
 	if err := ledgerdisk.WriteFile(l.files, l.path, encode); err != nil {
