@@ -24,7 +24,8 @@ const (
 
 // A Goal replaces the targets of a translation.
 type Goal struct {
-	Kind   Kind
+	Kind Kind
+	// Target is a name. For Tests, it is the absolute path of one more program that may list some.
 	Target string `json:",omitempty"`
 	// Broken names edges that have failed. No compile waits for those, unless the manifest says so.
 	Broken []string `json:",omitempty"`
@@ -102,7 +103,7 @@ type Edge struct {
 	Lists bool `json:",omitempty"`
 	// Asks says that it is custom, and links or follows a program, which it may ask for tests to add to CTest's list.
 	Asks bool `json:",omitempty"`
-	// Extra says that "all" does not need it, but only a program that some test names.
+	// Extra says that "all" does not need it, but only a program that some test names, or that may list tests.
 	Extra bool `json:",omitempty"`
 	// Layer and Companion are outputs of the recipe.
 	Layer, Companion string `json:",omitempty"`

@@ -44,12 +44,36 @@ func (x *Translation) chooseTargets() (err error) {
 		x.inAll[edge.ID] = true
 	}
 	names, x.asksPrograms = suite.SkimCTest(x.Dir)
+	if x.goal.Target != "" {
+		names = append(names, x.goal.Target)
+	}
 	for _, file := range names { // "all" need not have a test's program
-		if node := x.nodeAt(file); node != nil && node.Producer != nil && strings.Contains(node.Producer.Rule, "_LINKER_") {
+		if node := x.nodeAt(file); node != nil && node.Producer != nil && isLinked(node) {
 			x.targets = append(x.targets, node)
 		}
 	}
+	x.addRecipesPrograms()
 	return err
+}
+
+// isLinked reports whether CMake makes a file as a program or a library, or as another name of one with a version.
+func isLinked(node *manifest.Node) bool {
+	return strings.Contains(node.Producer.Rule, "_LINKER_") || strings.HasPrefix(node.Producer.Rule, "CMAKE_SYMLINK_")
+}
+
+// addRecipesPrograms adds the programs that the recipe builds beyond "all", if they may add to the list of tests.
+func (x *Translation) addRecipesPrograms() {
+	for _, name := range x.Targets {
+		targets, _ := x.Graph.Targets([]string{name}) // one that the manifest cannot build has no programs
+		edges, _ := x.Graph.Needed(targets)
+		for _, edge := range edges {
+			if x.inAll[edge.ID] || !linksProgram(edge) {
+				continue
+			} else if x.asksPrograms = x.asksPrograms || !onlyLists(edge); x.asksPrograms {
+				x.targets = append(x.targets, edge.AllOutputs()[0])
+			}
+		}
+	}
 }
 
 // MesonsTests is the target that Meson builds before it runs its tests.

@@ -100,6 +100,8 @@ func New(p *project.Project, choice Choice) *Plan {
 func (p *Plan) Next() (*Round, error) {
 	if p.graph != nil && p.waitsInVain() {
 		p.graph, p.goal.Broken = nil, slices.Sorted(slices.Values(p.broken))
+	} else if p.graph != nil && p.lacksTarget() {
+		p.graph, p.goal.Target = nil, p.targetFiles[0]
 	}
 	switch {
 	case p.stuck:
@@ -114,6 +116,12 @@ func (p *Plan) Next() (*Round, error) {
 		return &Round{Recipe: p.newWriter().listRecipe(offline.Alone{Given: given, Pretends: !p.graph.AsksPrograms})}, nil
 	}
 	return p.nextTests(), nil
+}
+
+// lacksTarget reports whether the chosen program may list tests, and is not in the graph. The goal names it only then,
+// since the project is configured again for each goal.
+func (p *Plan) lacksTarget() bool {
+	return p.graph.AsksPrograms && p.goal.Target == "" && len(p.targetFiles) > 0 && p.toList().Sign() == 0
 }
 
 // toList returns the edges that the list of tests may depend on.
