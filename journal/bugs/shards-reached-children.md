@@ -6,7 +6,7 @@
 
 **Cause.** The whole step had GoogleTest's variables for shards. The guess was that only the test's program would read them.
 
-**Fix.** CTest or Meson starts a launcher in the program's place, so that has the test's variables, directory and fixtures. It has the program list its cases, and gives it every Nth with `--gtest_filter`. It first lists again with that filter. If that does not give just those cases, as when names vary, the shard runs the whole program.
+**Fix.** CTest or Meson starts a launcher in the program's place, so that has the test's variables, directory and fixtures. It has the program list its cases, and gives it every Nth with `--gtest_filter` (and the first shard [those that are not listed](shards-skipped-unlisted-cases.md)). It first lists again with that filter. If that does not give just those cases, as when names vary, the shard runs the whole program.
 
 Setting the variables as a property of the one test would have spared the fixtures, and not the children. Listing outside the tool would have missed cases that depend on a fixture's files.
 

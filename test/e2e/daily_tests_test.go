@@ -219,7 +219,7 @@ int main(int c, char **v) {
 		if (!strncmp(v[i], "--gtest_filter=", 15)) filter = v[i];
 	}
 	for (int i = 0; i < 3; i++) {
-		if (filter && !strstr(filter, names[i])) continue;
+		if (filter && !strstr(filter, names[i]) != (filter[15] == '-')) continue;
 		if (lists) printf("  %s\n", names[i] + 2);
 		else if (!all || i % atoi(all) == atoi(getenv("GTEST_SHARD_INDEX"))) failed |= !!(CASE(names[i]));
 	}

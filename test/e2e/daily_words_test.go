@@ -70,7 +70,7 @@ func TestAShardHasItsWholeFixtureAndItsOwnArguments(t *testing.T) {
 func TestAProgramThatHeedsNoFilterRunsWholeInEachShard(t *testing.T) {
 	w := suiteCase{
 		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)",
-		files: names{"g.c": "#include <string.h>\n#define strstr(a, b) 1\n" + fakeGoogleTest},
+		files: names{"g.c": "#include <string.h>\n#define strncmp(a, b, n) 1\n" + fakeGoogleTest},
 	}.write(t)
 	expectTests(t, w, 1, "g (shard 1):failure g (shard 2):failure", "--shards", "2")
 }

@@ -62,12 +62,9 @@ func (t *Test) Launch(launcher []string, s Shard) error {
 // dir is for a long list.
 func (s Shard) Run(command []string, dir string) error {
 	const longestArgument = 100_000
-	var own []string
 	all := casesOf(command)
-	for i := s.Index; i < len(all); i += s.Of {
-		own = append(own, all[i])
-	}
-	flag := "--gtest_filter=" + strings.Join(append(own, "."), ":") // no case has that last name
+	own, filter := s.share(all)
+	flag := "--gtest_filter=" + filter
 	if len(flag) > longestArgument {
 		if err := os.WriteFile(dir+"/cases", []byte(flag+"\n"), 0o644); err != nil {
 			return err
@@ -79,6 +76,24 @@ func (s Shard) Run(command []string, dir string) error {
 		command = part
 	}
 	return syscall.Exec(command[0], command, os.Environ())
+}
+
+// share returns the shard's cases, and its filter. The first shard's only leaves out the others' cases, so that it
+// also runs those that the program does not list.
+func (s Shard) share(all []string) (own []string, filter string) {
+	const none = "." // no case has that name
+	var others []string
+	for i, name := range all {
+		if i%s.Of == s.Index {
+			own = append(own, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	if s.Index == 0 {
+		return own, "-" + strings.Join(append(others, none), ":")
+	}
+	return own, strings.Join(append(own, none), ":")
 }
 
 // casesOf returns none if the program fails.

@@ -1,0 +1,13 @@
+# No shard ran a case that was not listed
+
+**Found by.** A tester of the fix for [shards that reached a test's children](shards-reached-children.md).
+
+**How it showed.** A `main` registered some cases only when it was not asked for a list. One of them failed, and `--shards 2` passed.
+
+**Cause.** Each shard's filter named its own cases. The guess was that a program lists all that it runs.
+
+**Fix.** The first shard's filter names the others' cases, and leaves those out. So every case is in some shard.
+
+**Test.** `TestTheFirstShardRunsTheCasesThatAreNotListed`. The tests' stand-in for GoogleTest has learnt such filters.
+
+**Cost.** The first shard has all unlisted cases. If the test sets `GTEST_FILTER`, that shard's second listing differs, and it runs the whole test.
