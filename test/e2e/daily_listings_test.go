@@ -40,3 +40,31 @@ func TestTheFirstShardRunsTheCasesThatAreNotListed(t *testing.T) {
 	}.write(t)
 	expectTests(t, w, 1, "g (shard 1):failure g (shard 2)", "--shards", "2")
 }
+
+// Each program fails in a tree where it has run before.
+func TestAShardFindsNoTraceOfItsListing(t *testing.T) {
+	const cmake, meson = "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\n", "test('g', executable('g', 'g.c'))"
+	const fixture = "add_test(NAME setup COMMAND touch log)\nset_tests_properties(setup PROPERTIES FIXTURES_SETUP f)\n" +
+		"set_tests_properties(g PROPERTIES FIXTURES_REQUIRED f)"
+	for name, c := range map[string]struct{ cmake, meson, first string }{
+		"a new directory":  {cmake: cmake, first: "mkdir scratch"},
+		"under Meson":      {meson: meson, first: "mkdir /tmp/scratch"},
+		"a removed source": {cmake: cmake, first: "rm ../project/a.c"},
+		"a fixture's file": {cmake: cmake + fixture, first: "test -e log -a ! -s log && echo >>log"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			program := "#define CASE(name) 0\n" +
+				strings.Replace(fakeGoogleTest, "int lists", `if (system("`+c.first+`")) return 1; int lists`, 1)
+			w := suiteCase{cmake: c.cmake, meson: c.meson, files: names{"g.c": program}}.write(t)
+			expectTests(t, w, 0, "g (shard 1) g (shard 2)", "-R", "g", "--shards", "2")
+		})
+	}
+}
+
+func TestAProgramWhoseListingWritesAFileIsStillSplit(t *testing.T) {
+	w := suiteCase{
+		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)",
+		files: names{"g.c": strings.Replace(fakeGoogleTest, "int lists", `fopen("log", "w"); int lists`, 1)},
+	}.write(t)
+	expectTests(t, w, 1, "g (shard 1):failure g (shard 2)", "--shards", "2")
+}

@@ -144,6 +144,7 @@ func (p Part) run() error {
 		return writeJSON(part(LooksPath), Looks{})
 	}
 	var own []tracer.Access
+	t.isShard = isSplit
 	before, err := t.try(func(t testRun) error {
 		if isSplit {
 			if err := t.Test.Launch(callWith(shardVerb, p.Shard), p.Shard); err != nil {

@@ -49,7 +49,7 @@ func Main() {
 	case len(args) == 2 && args[0] == aloneVerb:
 		err = given(args[1], Part.run)
 	case len(args) > 2 && args[0] == shardVerb:
-		err = given(args[1], func(s suite.Shard) error { return s.Run(args[2:], filepath.Join(PartsDir, testDir)) })
+		err = given(args[1], func(s suite.Shard) error { return launchShard(s, args[2:]) })
 	case len(args) == 2 && args[0] == headersVerb:
 		err = listHeaders(args[1])
 	case len(args) == 1 && args[0] == inOrderVerb:

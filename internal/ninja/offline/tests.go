@@ -59,6 +59,8 @@ type testRun struct {
 	Traps traps      `json:",omitempty"`
 	// Timed gives it the times that an edge would find. It then depends on the plan, and on all built files.
 	Timed bool `json:",omitempty"`
+
+	isShard bool
 }
 
 // A Suite is what the first generator knows of the tests.
@@ -323,6 +325,9 @@ func (t testRun) try(run func(testRun) error) (before survey, _ error) {
 		return nil, err
 	}
 	trial := &trial{originals: stagedOriginals, dir: dir, isTest: true, isUndated: !t.Timed}
+	if t.isShard {
+		trial.wasFalseStart = listingLeftTraces
+	}
 	trial.attempt = func(a attempt) (survey, error) {
 		if err := a.emptyTemp(); err != nil {
 			return nil, err

@@ -36,6 +36,8 @@ type trial struct {
 	edited []Path
 	// isTest says that only the command's verdict counts, and not its files.
 	isTest bool
+	// wasFalseStart, if set, reports whether the first attempt must be undone and made again.
+	wasFalseStart func() bool
 
 	looks        looks
 	start        survey // before the first run
@@ -58,11 +60,31 @@ func (t *trial) do() (needsOrder bool, _ error) {
 	if level.before, level.failure = t.attempt(level.attempt); level.before == nil {
 		return false, level.failure
 	}
+	if t.wasFalseStart != nil && t.wasFalseStart() {
+		if err := t.startAgain(level); err != nil {
+			return false, err
+		}
+	}
 	t.start = level.before
 	if t.looks.update(); !t.mayHaveCompared() {
 		return false, level.failure
 	}
 	return t.follow(level)
+}
+
+// startAgain undoes the first run, and puts another in its place.
+func (t *trial) startAgain(level *run) (err error) {
+	t.last, t.restored = level, map[Path]bool{}
+	if level.left, err = t.outcomeOf(level); err != nil {
+		return err
+	} else if err := t.undo(); err != nil {
+		return err
+	}
+	*level = run{attempt: attempt{isLevel: true, restored: t.restored, output: level.output}}
+	if level.before, level.failure = t.attempt(level.attempt); level.before == nil {
+		return level.failure
+	}
+	return nil
 }
 
 // mayHaveCompared counts the level files whose status was asked for, and the directories that were not only passed.
@@ -93,7 +115,9 @@ func (t *trial) follow(level *run) (needsOrder bool, err error) {
 		fmt.Printf("quarry: the command may go by the times of sources, so it ran again (runs: %d, in %.1f s)\n",
 			t.runs, time.Since(began).Seconds())
 	}(time.Now())
-	t.last, t.restored, t.fixed, t.remade = level, map[Path]bool{}, map[Path]bool{}, map[Path]bool{}
+	if t.last, t.fixed, t.remade = level, map[Path]bool{}, map[Path]bool{}; t.restored == nil {
+		t.restored = map[Path]bool{}
+	}
 	t.record = readRecord(t.originals)
 	opened := t.countOpened()
 	t.first = level

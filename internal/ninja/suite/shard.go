@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // A Shard is one of several steps of a test.
@@ -58,24 +57,24 @@ func (t *Test) Launch(launcher []string, s Shard) error {
 	return errors.Join(err, os.WriteFile(testsFile, append(head, text...), 0o644))
 }
 
-// Run is that launcher's work. Unless the program lists just the shard's cases when it is given those, it runs whole.
-// dir is for a long list.
-func (s Shard) Run(command []string, dir string) error {
+// Flags returns what that launcher adds to the command. Unless the program lists just the shard's cases when it is
+// given those, that is nothing, and it runs whole. dir is for a long list.
+func (s Shard) Flags(command []string, dir string) ([]string, error) {
 	const longestArgument = 100_000
 	all := casesOf(command)
 	own, filter := s.share(all)
 	flag := "--gtest_filter=" + filter
 	if len(flag) > longestArgument {
 		if err := os.WriteFile(dir+"/cases", []byte(flag+"\n"), 0o644); err != nil {
-			return err
+			return nil, err
 		}
 		flag = "--gtest_flagfile=" + dir + "/cases"
 	}
 	part := append(slices.Clip(command), flag)
 	if len(all) > 0 && os.Getenv(shardsVariable) == "" && slices.Equal(casesOf(part), own) {
-		command = part
+		return []string{flag}, nil
 	}
-	return syscall.Exec(command[0], command, os.Environ())
+	return nil, nil
 }
 
 // share returns the shard's cases, and its filter. The first shard's only leaves out the others' cases, so that it
