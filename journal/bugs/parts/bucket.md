@@ -47,3 +47,4 @@
 | [A hit reported an object that was bad in the bucket](../rot-in-a-bucket.md) | All that a success reports is read back first. |
 | [An object that rotted in MinIO was never made again](../refusal-hides-rot.md) | Its refusals passed for overload. |
 | [One slow blob held up all small reads of a gateway](../slow-blob-holds-a-lane.md) | A late round gives up its lane. |
+| [A blob that two nodes write to a bucket counts twice](../blobs-count-twice.md) | open |

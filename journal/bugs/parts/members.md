@@ -57,3 +57,4 @@
 | [A restore failed an accepted build that had yet to fetch](../backup-lacks-prefixes.md) | A backup holds the allowed prefixes. |
 | [After a restore, a large build succeeded without the output of a step that it needed](../restore-trusts-stamps.md) | A restore takes no hit for stamped. |
 | [A restored cluster with non-voters does not get ready](../restored-non-voters-hang.md) | open |
+| [A drain that still waits undoes a later `undrain`](../waiting-drain-undoes-undrain.md) | open |

@@ -120,3 +120,4 @@
 | [A workspace step with one attempt ran twice after a failover](../large-failure-is-overtaken.md) | The cell waits for the failure's own fact. |
 | [After a failover, a user failed for another's flood](../failover-shares-a-lack-of-room.md) | A lack of room is kept for nobody. |
 | [Slowness was answered by moves that fed an overload](../moves-feed-the-collapse.md) | Only death takes many builds at once. |
+| [A failed rerun has no event until its build ends](../failed-rerun-has-no-event.md) | open |
