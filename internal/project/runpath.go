@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -59,9 +60,13 @@ func (c *Copy) runPath(name, list string) (string, error) {
 				"copy that module into the project, and name it in a replace line", path.Base(name), dir)
 		} else if step.Within(entry, step.DefaultDir) {
 			relative, _ := filepath.Rel(path.Dir(name), dir) // both are absolute
-			entry = "$ORIGIN/" + relative
+			entries = append(entries, "$ORIGIN/"+relative)
+			if !strings.ContainsAny(c.inRoot(dir), ":$") {
+				entries = append(entries, c.inRoot(dir)) // for a program that copies itself elsewhere
+			}
+		} else {
+			entries = append(entries, entry)
 		}
-		entries = append(entries, entry)
 		if own := c.Locate(dir); step.Within(dir, Sources) && own != c.inRoot(dir) { // it may hold the user's libraries
 			if !strings.ContainsAny(own, ":$") { // the loader's list has no escapes
 				entries = append(entries, own)
@@ -117,7 +122,8 @@ func setStrings(file *elf.File, out *os.File, texts map[elf.DynTag]string) error
 	}
 	w.put(added.Off+headersSize, names)
 	w.putHeaders(append(headers, added), headersSize)
-	w.moveSection(slices.Index(file.Sections, table), values[elf.DT_STRTAB], added.Off+headersSize, uint64(len(names)))
+	sections := w.repeatEnd(uint64(info.Size()), added.Off+added.Filesz)
+	w.moveSection(sections, slices.Index(file.Sections, table), values[elf.DT_STRTAB], added.Off+headersSize, uint64(len(names)))
 	return w.err
 }
 
@@ -174,11 +180,21 @@ func (w *elfWriter) putHeaders(headers []elf.ProgHeader, size uint64) {
 	}
 }
 
-// moveSection is for debuggers, which go by sections and not by segments.
-func (w *elfWriter) moveSection(index int, address, offset, size uint64) {
-	start := make([]byte, w.word) // e_shoff
-	_, err := w.out.ReadAt(start, int64(24+2*w.word))
-	if w.err = errors.Join(w.err, err); err == nil {
-		w.putWords(w.decode(start)+uint64(index)*(16+6*w.word)+8+w.word, address, offset, size)
+// repeatEnd copies the section headers and all that follows them to the new end of the file, and returns their place.
+// So what a build has appended is found from the end, from those headers, and at its old offset.
+func (w *elfWriter) repeatEnd(oldSize, size uint64) uint64 {
+	word := make([]byte, w.word)
+	_, err := w.out.ReadAt(word, int64(24+2*w.word)) // e_shoff
+	from, to := w.decode(word), (size/w.word+1)*w.word
+	if err == nil {
+		_, err = io.Copy(io.NewOffsetWriter(w.out, int64(to)), io.NewSectionReader(w.out, int64(from), int64(oldSize-from)))
 	}
+	w.err = errors.Join(w.err, err)
+	w.putWords(24+2*w.word, to)
+	return to
+}
+
+// moveSection is for debuggers, which go by sections and not by segments.
+func (w *elfWriter) moveSection(headers uint64, index int, address, offset, size uint64) {
+	w.putWords(headers+uint64(index)*(16+6*w.word)+8+w.word, address, offset, size)
 }
