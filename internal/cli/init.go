@@ -184,14 +184,23 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 	return "./quarry " + offline.WatchVerb + "; (cd project && " + configure + "); " + translation, nil
 }
 
-var pathOutside = lazy.Regexp(`(?:^|[=;:,\s'"\[])(?:-\w+)?((?:[^=;:,\s'"\[]*/)?\.\.(?:/[^;:,\s'"\]]*)?)`)
+var (
+	pathOutside = lazy.Regexp(`(?:^|[=;:,\s'"\[])(?:-\w+)?((?:[^=;:,\s'"\[]*/)?\.\.[^;:,\s'"\]]*)`)
+	// destination matches CMake's options that say where files go.
+	destination = lazy.Regexp(`^(?:-D)?CMAKE_(?:INSTALL_\w+|STAGING_PREFIX|\w+_OUTPUT_DIRECTORY\w*)[:=]`)
+)
 
 // checkPaths refuses a relative path that leads to something beside the project. A step would find nothing there.
 func checkPaths(options []string, dir string) error {
-	for _, match := range pathOutside().FindAllStringSubmatch(strings.Join(options, " "), -1) {
-		if _, err := os.Stat(dir + "/" + match[1]); err == nil && !filepath.IsLocal(match[1]) {
-			return usageErrorf("%s lies outside the project, so no step would find it; move it into the project, "+
-				"or give an absolute path that the builders have", match[1])
+	for _, option := range slices.DeleteFunc(slices.Clone(options), destination().MatchString) {
+		for _, match := range pathOutside().FindAllStringSubmatch(option, -1) {
+			name := match[1]
+			// A parent always exists, so that is no sign that a path is meant.
+			mayBeText := filepath.Base(filepath.Clean(name)) == ".." && !strings.Contains(option, ":PATH=")
+			if _, err := os.Stat(dir + "/" + name); err == nil && !filepath.IsLocal(name) && !mayBeText {
+				return usageErrorf("%s lies outside the project, so no step would find it; move it into the project, "+
+					"or give an absolute path that the builders have", name)
+			}
 		}
 	}
 	return nil

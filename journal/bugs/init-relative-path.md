@@ -10,4 +10,4 @@
 
 **Test.** `TestARelativePathInAnOptionStartsAtTheProject`.
 
-**Cost.** None. An earlier recipe keeps its command, so `init` must be run again.
+**Cost.** The refusal at first [took too much for a path](init-refused-dots.md). An earlier recipe keeps its command, so `init` must be run again.
