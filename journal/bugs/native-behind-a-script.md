@@ -10,6 +10,6 @@
 
 **Test.** `TestTranslationRefusesTheBuildersProcessorBehindAScript`.
 
-**Cost.** The tracer makes two reads for each argument of each program in a custom edge. Other steps pay nothing. That was not timed. A nested configuration that only tries the flag is refused too.
+**Cost.** The tracer makes two reads for each argument of each program in a custom edge. Other steps pay nothing. That was not timed. A [nested configuration that only tries the flag](nested-probe-of-native.md) is refused too, and so at first was [a filter](filter-of-native.md).
 
 **Not seen.** What runs in the generator, where many projects try the flag and then leave it off. A response file that is gone again when the edge ends, for which `TestTranslationRefusesTheBuildersProcessorInARemovedResponseFile` is marked. And anything in a step that is not traced, or on a builder of 0.10.

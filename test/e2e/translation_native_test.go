@@ -12,6 +12,10 @@ func TestTranslationRefusesTheBuildersProcessorBehindAScript(t *testing.T) {
 		"an argument":       {"cc -c ../a.c -o a.o $(cat ../flags)", refusal},
 		"a response file":   {"cd ..; cc -c a.c -o build/a.o @flags", refusal},
 		"after many others": {"cc -c ../a.c -o a.o $(seq -f -DM%g 2000) $(cat ../flags)", refusal},
+		"through a shell":   {`sh -c 'env cc -c ../a.c -o a.o "$1"' sh $(cat ../flags)`, refusal},
+		"one that is filtered out": {
+			`f=$(cat ../flags); env test $f; cc -c ../a.c -o a.o $(/bin/echo $f | grep -v -e $f)`, "",
+		},
 		"one that is unused": {
 			`env FAST="$(cat ../flags)" sh -c ": $(cat ../flags); cc -c ../a.c -o a.o -DKIND=native"`, "",
 		},

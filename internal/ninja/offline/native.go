@@ -41,13 +41,18 @@ func CheckProcessor(texts []string, locate func(string) string) error {
 
 var loneFlag = lazy.Regexp(`^(@|-\S+$|target-cpu=)`)
 
-// withoutNative fails if run gives any program such a flag. One in a script or a variable's value may never be used.
+// textTools take such a flag as text. A compiler to which they pass it on is seen by itself. Compilers have too many
+// names to be listed in their place.
+var textTools = strings.Fields("[ awk bash cmake dash echo egrep env expr fgrep gawk grep mawk printf sed sh test")
+
+// withoutNative fails if run gives any other program such a flag. One in a script or a variable's value may
+// never be used.
 func withoutNative(run func() error) error {
 	hears := tracer.Overhear(nativeSigns)
 	if err := run(); err != nil || !hears {
 		return err
 	}
-	flags := slices.DeleteFunc(tracer.Overheard(), func(word string) bool { return !loneFlag().MatchString(word) })
+	flags := slices.DeleteFunc(tracer.Overheard(textTools), func(word string) bool { return !loneFlag().MatchString(word) })
 	return CheckProcessor(flags, func(name string) string {
 		if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
 			return ""
