@@ -78,6 +78,8 @@
 | [Git was asked otherwise than in the user's shell](../git-in-the-users-shell.md) | It gets the user's name for the checkout, and the variables that name one. |
 | [An edit that was undone during a scan got a clean version](../stash-during-a-scan.md) | The files are looked at again after git has answered. |
 | [A relative path in an option of `init` led nowhere](../init-relative-path.md) | the tools started above the project |
+| [`init` refused options that only had two dots](../init-refused-dots.md) | a parent always exists |
+| [`quarry run` buried data that a build had appended](../run-and-appended-data.md) | it is repeated at the end; open for a search from the start |
 | [`quarry run` started another program than the one named](../meson-name-taken-for-a-path.md) | one meaning of a name overwrote the other |
 | [A shard reached a test's fixtures and children](../shards-reached-children.md) | the cases are named on the command line |
 | [The copy of `quarry run` kept a deleted directory](../run-kept-a-directory.md) | only files were removed |

@@ -88,6 +88,8 @@
 | [`vendor --mirror` does not help a crate whose index is not on HTTP](../cargo-mirror-and-git-index.md) | open |
 | [`quarry run` gave a Go program the system's library](../go-run-loads-the-system.md) | Its copy knows which directory stands for the project. |
 | [`-march=native` behind a script was not refused](../native-behind-a-script.md) | The tracer notes such arguments. Open for a response file that is removed again. |
+| [A script that only filtered out `-march=native` was refused](../filter-of-native.md) | Tools for text may be given it. |
+| [A nested configuration that only tries that flag is refused](../nested-probe-of-native.md) | Open. |
 | [The install of a nested build fails `--check`](../nested-install-varies.md) | Open. A time that is cut to seconds gets a tick that follows the clock. |
 | [A dirty checkout got a clean version](../git-answers-were-derived.md) | Each of git's commands gives its own answer. |
 | [Settings of git's gave false answers](../git-settings-passed-for-harmless.md) | The list is of the harmless ones. |
