@@ -108,3 +108,5 @@
 | [A proxy's own page makes the dashboard show an error of JavaScript](../proxys-page-shows-a-script-error.md) | open |
 | [Compare picks the build of another project](../compare-picks-another-project.md) | open |
 | [Steps that have become identical have no history](../twins-share-a-history.md) | open |
+| [No shard ran a case that was not listed](../shards-skipped-unlisted-cases.md) | The first shard only leaves out the cases of the others. |
+| [A shard found what its listing had left](../shards-ran-main-three-times.md) | A listing that changes files is undone. |

@@ -98,3 +98,5 @@
 | [A translated `make` does not notice a `touch`](../translation-misses-a-touch.md) | open |
 | [`init` needs a cluster for a Go outside `/usr`](../go-init-needs-a-cluster.md) | open |
 | [A cleanup that cannot run goes unnamed beside another failure](../cleanup-goes-unnamed.md) | open |
+| [A program outside `all` listed no tests](../excluded-program-listed-no-tests.md) | The listing gets the recipe's programs, and a chosen one. |
+| [A test's program was not built if it had a version](../versioned-test-program-not-built.md) | CMake's symbolic links count as its links do. |
