@@ -51,7 +51,7 @@ func (c *Checkout) ask(ctx context.Context, project, cache string, submitted Sub
 	q.work.Go(func() { q.askSettings(submitted) })
 	q.work.Go(q.askPrivateNames)
 	q.work.Go(func() { q.askSources(project, submitted) })
-	q.work.Go(q.askChanges)
+	q.work.Go(func() { q.askChanges(cache) })
 	q.work.Go(q.askSubmodules)
 	q.work.Go(func() { q.askHistory(cache) })
 	q.work.Go(func() { q.set(answers.Abbrev, q.digits("--short")) })

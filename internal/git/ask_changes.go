@@ -4,6 +4,7 @@ package git
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,9 +17,10 @@ import (
 
 // askChanges first asks the widest question. The others have no line about any other path, so they are asked only about
 // those, and not at all in a clean checkout.
-func (q *inquiry) askChanges() {
-	var tracked, untracked []string
-	var hasSubmodule, hasConflict, hasDisplaced, hasStaged bool
+func (q *inquiry) askChanges(cache string) {
+	var tracked, untracked, submodules []string
+	var hasConflict, hasDisplaced, hasStaged bool
+	hiddenBy := []string{"all", "dirty", "untracked"}
 	widest := q.git("", "status", "--porcelain=v2", "-z", "--no-renames", "--ignore-submodules=none")
 	for _, record := range records(widest) {
 		if name, isNew := strings.CutPrefix(record, "? "); isNew {
@@ -26,22 +28,31 @@ func (q *inquiry) askChanges() {
 		} else if count := fieldsInStatus[record[0]]; count > 0 {
 			fields := strings.SplitN(record, " ", count)
 			tracked = append(tracked, fields[count-1])
-			hasSubmodule, hasConflict = hasSubmodule || fields[2][0] == 'S', hasConflict || fields[0] == "u"
+			if fields[2][0] == 'S' {
+				submodules = append(submodules, fields[count-1])
+				hiddenBy = hiddenBy[:min(len(hiddenBy), levelsThatHide(fields[1], fields[2]))]
+			}
+			hasConflict = hasConflict || fields[0] == "u"
 			hasStaged = hasStaged || fields[1][0] != '.' || fields[1] == ".A" || fields[1] == ".D" // as after git add -N
 			info, err := os.Lstat(q.checkout.absolute(fields[count-1]))
 			hasDisplaced = hasDisplaced || err == nil && info.IsDir() && fields[2][0] != 'S'
 		}
 	}
+	hasSubmodule := len(submodules) > 0
 	q.setIf(answers.SubmodulesDirty, hasSubmodule)
+	q.set(answers.ChangedSubmodules, strings.Join(submodules, "\x00"))
+	q.set(answers.SubmodulesHiddenBy, strings.Join(hiddenBy, " "))
 	q.setIf(answers.HasDisplaced, hasDisplaced)
 	index := ""
 	if len(tracked) > 0 {
-		scratch, err := os.MkdirTemp("", "quarry-index")
-		if err == nil {
-			defer func() { _ = os.RemoveAll(scratch) }()
-			index, err = q.copyIndex(scratch)
-		}
+		scratch, err := makeScratch(cache)
 		if err != nil {
+			q.fail(fmt.Errorf("cannot copy the index of %s; set TMPDIR to a directory that you can write: %w",
+				q.checkout.Top, err))
+			return
+		}
+		defer func() { _ = os.RemoveAll(scratch) }()
+		if index, err = q.copyIndex(scratch); err != nil {
 			q.fail(&UnreadableError{q.checkout.Top, err})
 			return
 		}
@@ -88,6 +99,27 @@ func (q *inquiry) askChanges() {
 			q.setDiff(which, ask(mayDiffer && (q.commit != "" || !slices.Contains(words, "HEAD")), words...))
 		})
 	}
+}
+
+// levelsThatHide takes a submodule's two fields in git status --porcelain=v2. It returns how many of "all", "dirty" and
+// "untracked" pass over that change.
+func levelsThatHide(letters, state string) int {
+	switch {
+	case letters == ".M" && state == "S..U":
+		return 3
+	case letters == ".M" && strings.HasPrefix(state, "S.M"):
+		return 2
+	}
+	return 1
+}
+
+// makeScratch turns to the cache if TMPDIR is of no use, as in a shell that has outlived its login.
+func makeScratch(cache string) (string, error) {
+	dir, err := os.MkdirTemp("", "quarry-index")
+	if err != nil && cache != "" && os.MkdirAll(cache, 0o700) == nil {
+		return os.MkdirTemp(cache, "quarry-index")
+	}
+	return dir, err
 }
 
 // fieldsInStatus tells how many a changed and an unmerged path have in git status --porcelain=v2. The path is the last.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/lazy"
@@ -21,6 +22,7 @@ var harmless = lazy.Regexp(`(?s)^(` +
 	`filesreflocktimeout|fs(cache|monitor\w*|ync\w*)|gitproxy|hidedotfiles|hookspath|ignore(case|stat)|logallrefupdates|` +
 	`longpaths|multipackindex|packed\w+|pager|precomposeunicode|prefersymlinkrefs|preloadindex|` +
 	`protect(hfs|ntfs)|notesref|repositoryformatversion|safecrlf|sharedrepository|sparsecheckout(cone)?|splitindex|` +
+	`restrictinheritedhandles|unsetenvvars|` +
 	`sshcommand|symlinks|trustctime|untrackedcache|usebuiltinfsmonitor|warnambiguousrefs|whitespace|worktree)=.*|` +
 	`diff\.(\*\.\w+|algorithm|colormoved(ws)?|(compaction|indent)heuristic|(interhunk)?context|dirstat|external|` +
 	`(gui)?tool|(mnemonic|no|src|dst)prefix|renamelimit|renames|stat(graph|name)width|submodule|suppressblankempty|` +
@@ -39,6 +41,32 @@ var harmless = lazy.Regexp(`(?s)^(` +
 	`column\.\w+=((column|row|plain|dense|nodense)[ ,]+)*(auto|never)([ ,]+(column|row|plain|dense|nodense))*|` +
 	`core\.eol=(lf|native)|log\.date=default|i18n\.(commit|logoutput)encoding=utf-?8|status\.showuntrackedfiles=normal|` +
 	`diff\.ignoresubmodules=(none|untracked)|apply\.whitespace=(no)?warn)$`)
+
+// shapesPatch matches "name=value" for the settings that git reads for a patch, but for those that keepsPatch matches.
+// Those of colors are in their own section.
+var (
+	shapesPatch = lazy.Regexp(`^(diff\.|core\.whitespace=)`)
+	keepsPatch  = lazy.Regexp(`(?s)^diff\.((autorefreshindex|colormoved(ws)?|(gui)?tool|(ignore)?submodules?|` +
+		`wserrorhighlight)=.*|((mnemonic|no)prefix|relative)=(false|no|off|0|)|renames=(true|yes|on|1))$`)
+)
+
+// listedName matches the settings that git reads only if git help --config lists them, but for the unlisted ones.
+var (
+	listedName = lazy.Regexp(`^(core|diff|log|status)\.[a-z0-9-]+$`)
+	unlisted   = []string{"core.disambiguate", "diff.color", "diff.suppress-blank-empty", "status.color"}
+)
+
+// idleness returns a test for the settings that the user's git never reads, such as misspelt ones.
+func (q *inquiry) idleness() func(name string) bool {
+	known := sync.OnceValue(func() []string {
+		listing, _ := q.checkout.run(q.ctx, "", "help", "--config") // without it, every setting counts
+		return strings.Fields(strings.ToLower(listing))
+	})
+	return func(name string) bool {
+		return listedName().MatchString(name) && !slices.Contains(unlisted, name) &&
+			slices.Contains(known(), "core.bare") && !slices.Contains(known(), name)
+	}
+}
 
 // ownIgnoreRule matches the setting by which one submodule is passed over.
 const ownIgnoreRule = `^submodule\..*\.ignore$`
@@ -64,6 +92,7 @@ func (q *inquiry) askSettings(submitted Submitted) {
 		answers.OuterMailmap: noMailmap == nil && !hasMailmap, answers.Grafts: noGrafts == nil,
 		answers.Notes: q.git("", "for-each-ref", "--count=1", "refs/notes") != "",
 	}
+	isIdle, ofPatches := q.idleness(), map[string]bool{}
 	for name, value := range values {
 		if first, last := strings.IndexByte(name, '.'), strings.LastIndexByte(name, '.'); first < last {
 			name = name[:first] + ".*" + name[last:] // that part is the user's own word
@@ -73,12 +102,19 @@ func (q *inquiry) askSettings(submitted Submitted) {
 		} else if name == "core.autocrlf" && value == "input" {
 			name = answers.StripsReturns
 		}
-		found[name] = found[name] || !harmless().MatchString(name+"="+value)
+		setting := name + "=" + value
+		found[name] = found[name] || !harmless().MatchString(setting) && !isIdle(name)
+		if shapesPatch().MatchString(setting) && !keepsPatch().MatchString(setting) && !isIdle(name) {
+			ofPatches[name] = true
+		}
 	}
 	for _, section := range answers.Sections {
 		names := slices.DeleteFunc(slices.Sorted(maps.Keys(found)), func(name string) bool {
-			return !found[name] || !strings.HasPrefix(name, section+".")
+			return !found[name] || answers.SectionOf(name) != section
 		})
+		if section == "patch" {
+			names = slices.Sorted(maps.Keys(ofPatches))
+		}
 		q.set(answers.Settings(section), strings.Join(names, "\n"))
 	}
 	dates := ""

@@ -8,6 +8,6 @@ Found by a tester of the clients.
 
 **Fix.** The client [runs each command](../git-answers.md#which-files-have-changed), and stores what it prints.
 
-**Cost.** About the same time for a clean checkout, and more for one with an edit: that page has the figures. A checkout with changes needs room for a copy of its index in the temporary directory.
+**Cost.** About the same time for a clean checkout, and more for one with an edit: that page has the figures. A checkout with changes needs room for a copy of its index in the temporary directory, or else [in the client's cache](git-refuses-ordinary-work.md).
 
 **Tests.** `TestTheseCheckoutsGetAnswers`, `TestRandomWalksGetGitsAnswersOrRefusals`.

@@ -8,7 +8,7 @@ Found by two testers of the clients.
 
 **Fix.** The list is of the harmless ones. Any other setting refuses the commands that read its section, unless the question is known to be free of it. Notes, grafts and a `.mailmap` that steps lack count as settings. `core.quotePath=false` and `core.autocrlf=input` are common, so the step's git is given them.
 
-**Cost.** A misspelt or new setting in such a section refuses by its name, though git might pass over it. `log --color` is refused, and so is `apply` in the checkout under `core.autocrlf=true`.
+**Cost.** A new setting in such a section refuses by its name, though it may be harmless. So did a misspelt one, [at first](git-refuses-ordinary-work.md). `log --color` is refused, and so is `apply` in the checkout under `core.autocrlf=true`.
 
 **Not covered.** `apply` and `hash-object` do not get attributes from outside the project's files, or the user's filters.
 

@@ -99,6 +99,11 @@ const (
 	SubmodulesDirty  File = "submodules-dirty"  // whether one has changed in any way, whatever the settings pass over
 	Submodules       File = "submodules"        // from git submodule status --recursive, or Unknown
 	Tracked          File = "tracked"           // from git ls-files -z, in the project
+
+	// ChangedSubmodules has the paths of those that make SubmodulesDirty true, with zeros between.
+	ChangedSubmodules File = "changed-submodules"
+	// SubmodulesHiddenBy has the values of --ignore-submodules that pass over all of their changes, with spaces between.
+	SubmodulesHiddenBy File = "submodules-hidden-by"
 )
 
 // Unknown stands for an answer that git did not give, or for a submodule's description that steps do not get.
@@ -113,8 +118,22 @@ func SubmoduleIn(line string) (name, description string) {
 	return name, ""
 }
 
-// Sections are those of git's settings that the stand-in's commands read.
-var Sections = strings.Fields("apply color column core diff format i18n log mailmap pretty status tag versionsort")
+// Sections are those of git's settings that the stand-in's commands read. The last three are not git's own: they have
+// settings that few commands read, so that other steps do not depend on them.
+var Sections = strings.Fields("apply color column core diff format i18n log mailmap pretty status tag versionsort " +
+	"quoting line-ends patch")
+
+// SectionOf returns the one that has a setting. Those of "patch" are apart: they change only git diff --no-index.
+func SectionOf(name string) string {
+	switch name {
+	case "core.quotepath":
+		return "quoting"
+	case "core.autocrlf", "core.eol", StripsReturns:
+		return "line-ends"
+	}
+	section, _, _ := strings.Cut(name, ".")
+	return section
+}
 
 // Settings has a line for the name, in lower case, of each in a section that is not known to be harmless.
 func Settings(section string) File { return File("settings-" + section) }

@@ -66,10 +66,21 @@ func (q *question) narrow(text string, paths []string, nameIn func(line string) 
 	return kept, nil
 }
 
-// checkSubmodules refuses an option that would change the answer.
-func (q *question) checkSubmodules(a arguments) error {
-	if a.has("--ignore-submodules") && q.is(answers.SubmodulesDirty) {
-		return unknownOption("--ignore-submodules while a submodule has changed")
+// checkSubmodules refuses an option that may change a stored answer. It changes nothing if it hides every change of a
+// submodule, and the answer lists none either. nameIn gives the path of a line of that.
+func (q *question) checkSubmodules(a arguments, answer answers.File, nameIn func(line string) string) error {
+	const option = "--ignore-submodules"
+	if !a.has(option) || !q.is(answers.SubmodulesDirty) {
+		return nil
+	}
+	isAlike := slices.Contains(strings.Fields(q.get(answers.SubmodulesHiddenBy)), cmp.Or(a.last(option), "all")) &&
+		!slices.ContainsFunc(q.edits().tracked, func(e edit) bool { return e.isSubmodule })
+	changed := strings.Split(q.get(answers.ChangedSubmodules), "\x00")
+	for line := range strings.Lines(q.get(answer)) {
+		isAlike = isAlike && !slices.Contains(changed, nameIn(strings.TrimSuffix(line, "\n")))
+	}
+	if !isAlike {
+		return unknownOption(option + " while a submodule has changed")
 	}
 	return nil
 }
@@ -77,7 +88,7 @@ func (q *question) checkSubmodules(a arguments) error {
 func (q *question) status() (Reply, error) {
 	a, err := q.arguments("--porcelain -s --short -uno -uall -unormal -u --untracked-files -z --ignore-submodules " +
 		"--no-branch")
-	if err = cmp.Or(err, q.checkSubmodules(a)); err != nil {
+	if err != nil {
 		return Reply{}, err
 	} else if !a.has("--porcelain", "-s", "--short", "-z") {
 		return Reply{}, errors.New("they get only its short form, which --porcelain prints")
@@ -96,6 +107,8 @@ func (q *question) status() (Reply, error) {
 	}
 	if form.HidesUntracked = untracked == "no"; untracked != "" && !form.HidesUntracked && q.hasSetting(untrackedMode) {
 		return Reply{}, errUntrackedMode
+	} else if err := q.checkSubmodules(a, form.File(), nameInStatus); err != nil {
+		return Reply{}, err
 	}
 	nameIn := func(line string) string { return line[len("XY "):] }
 	lines, err := q.narrow(q.get(form.File()), append(a.operands, a.paths...), nameIn)
@@ -135,11 +148,11 @@ func (q *question) status() (Reply, error) {
 // diff also answers diff-index and diff-files, as they would after a refresh of the index.
 func (q *question) diff() (Reply, error) {
 	if slices.Contains(q.words, "--no-index") {
-		return q.aboutOwnFiles()
+		return q.diffOwnFiles()
 	}
 	a, err := q.arguments("--quiet --exit-code --cached --staged --name-only --name-status --shortstat --stat " +
 		"--numstat --raw -p --patch -s --no-patch -q --no-ext-diff --no-color --ignore-submodules")
-	if err = cmp.Or(err, q.checkSubmodules(a)); err != nil {
+	if err != nil {
 		return Reply{}, err
 	}
 	which, paths, err := q.comparison(a)
@@ -147,6 +160,8 @@ func (q *question) diff() (Reply, error) {
 		return Reply{}, err
 	} else if strings.Contains(string(which), "HEAD") && q.get(answers.Commit) == "" {
 		return fatal("bad revision 'HEAD'")
+	} else if err := q.checkSubmodules(a, which.Names(), nameInDiff); err != nil {
+		return Reply{}, err
 	}
 	differs, isQuiet := q.is(which.Differs()), a.has("--quiet", "-s", "--no-patch")
 	if differs && q.command == "diff" {
@@ -223,7 +238,8 @@ func (q *question) updateIndex() (Reply, error) {
 		case before.has("--unmerged") && q.get(answers.Unmerged) != "":
 			return Reply{}, unknownOption("--unmerged during a conflict")
 		case q.get(file) != "":
-			reply, err = Reply{Output: reply.Output + q.get(file) + "\n", Code: 1}, cmp.Or(err, q.checkSubmodules(before))
+			reply = Reply{Output: reply.Output + q.get(file) + "\n", Code: 1}
+			err = cmp.Or(err, q.checkSubmodules(before, file, nameInStale))
 		}
 	}
 	return reply, err

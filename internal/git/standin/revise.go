@@ -91,6 +91,12 @@ func nameInStatus(line string) string {
 	return unquoted(name)
 }
 
+// nameInDiff is nameInStatus for a line of git diff --name-status.
+func nameInDiff(line string) string { return unquoted(line[strings.LastIndexByte(line, '\t')+1:]) }
+
+// nameInStale returns the path of a line of git update-index --refresh.
+func nameInStale(line string) string { return line[:max(strings.LastIndex(line, ": needs "), 0)] }
+
 // inOrder joins lines by their paths, as git lists them.
 func inOrder(lines map[string]string) string {
 	var sorted []string
@@ -143,7 +149,7 @@ func (q *question) reviseDiff(which answers.Diff, edits []edit) (map[string]stri
 	lines := map[string]string{}
 	for line := range strings.SplitSeq(q.stored(which.Names()), "\n") {
 		if line != "" {
-			name := unquoted(line[strings.LastIndexByte(line, '\t')+1:])
+			name := nameInDiff(line)
 			lines[name] = strings.TrimPrefix(lines[name]+"\n"+line, "\n") // a path in conflict has two
 		}
 	}
@@ -177,7 +183,7 @@ func (q *question) reviseDirt(edits []edit) (string, error) {
 func (q *question) reviseStale(edits []edit) (string, error) {
 	lines := map[string]string{}
 	for line := range strings.Lines(q.stored(answers.Stale)) {
-		lines[line[:max(strings.LastIndex(line, ": needs "), 0)]] = strings.TrimSuffix(line, "\n")
+		lines[nameInStale(line)] = strings.TrimSuffix(line, "\n")
 	}
 	for _, e := range edits {
 		if e.letter != ' ' && !e.isSubmodule {

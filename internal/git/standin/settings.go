@@ -22,8 +22,7 @@ func (q *question) settingsIn(section string) []string {
 }
 
 func (q *question) hasSetting(name string) bool {
-	section, _, _ := strings.Cut(name, ".")
-	return slices.Contains(q.settingsIn(section), name)
+	return slices.Contains(q.settingsIn(answers.SectionOf(name)), name)
 }
 
 // checkSettings refuses if the user has any in some sections, but for those that are known not to matter here.
@@ -49,21 +48,33 @@ func spare(isIdle bool, names ...string) []string {
 func when(isRead bool, section string) string { return strings.Join(spare(isRead, " "+section), "") }
 
 func errSetting(name string) error {
-	return fmt.Errorf("it may depend on your setting %s, which they do not get; unset that in this checkout", name)
+	return fmt.Errorf("it may depend on your setting %s, which they do not get; unset that", name)
 }
 
 // coreOptions returns those with which the system's git does as the user's would, or refuses.
 func (q *question) coreOptions() (words []string, _ error) {
 	const quotes = "core.quotepath"
-	if q.hasSetting(quotes) {
+	converts := q.command == "apply" || q.command == "hash-object" || q.command == "diff"
+	if printsPaths := converts || q.command == "ls-files"; printsPaths && q.hasSetting(quotes) {
 		words = append(words, "-c", quotes+"=false")
 	}
-	converts := q.command == "apply" || q.command == "hash-object" || q.command == "diff"
 	if converts && q.hasSetting(answers.StripsReturns) {
 		words = append(words, "-c", "core.autocrlf=input")
 	}
-	return words, q.checkSettings("core", spare(true, quotes, answers.StripsReturns),
-		spare(!converts, "core.autocrlf", "core.eol"))
+	return words, q.checkSettings("core"+when(converts, "line-ends"), spare(true, answers.StripsReturns))
+}
+
+// checkPatch takes a git diff --no-index that has printed something.
+func (q *question) checkPatch() error {
+	for _, word := range q.words {
+		if strings.HasPrefix(word, "--color") && word != "--color=never" || word == "--word-diff=color" {
+			return unknownOption(word)
+		}
+	}
+	isPlain := slices.Contains(q.words, "--no-color") || slices.Contains(q.words, "--color=never")
+	return q.checkSettings("patch"+when(!isPlain, "color"), spare(true, "color.status"),
+		spare(!slices.Contains(q.words, "--check"), "core.whitespace"),
+		spare(slices.Contains(q.words, "--no-ext-diff"), "diff.external", "diff.*.command"))
 }
 
 func (q *question) checkShortStatus(a arguments, isEmpty bool) error {

@@ -105,6 +105,7 @@ type question struct {
 	dotGit string // as the step finds it
 	home   string // the directory of the checkout that the step has: its top, or the project
 	dir    string // where the command runs, at or below home
+	given  string // where it was given
 	// isOutside says that it was given in the build directory. It is answered as in the project, since a build
 	// directory lies in the checkout as a rule.
 	isOutside bool
@@ -204,6 +205,7 @@ func (q *question) find(gitDir string) bool {
 	if q.dir = resolve(q.dir, "."); q.dir == "" {
 		return false
 	}
+	q.given = q.dir
 	project := filepath.Join(q.Root, answers.Project)
 	if q.dotGit = resolve(q.dir, gitDir); gitDir == "" {
 		q.dotGit = discover(q.dir)

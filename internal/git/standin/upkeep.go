@@ -96,6 +96,22 @@ func (q *question) hashObject() (Reply, error) {
 	return q.aboutOwnFiles()
 }
 
+// diffOwnFiles answers git diff --no-index. The user's settings count only if it prints something.
+func (q *question) diffOwnFiles() (Reply, error) {
+	if q.isOutside {
+		if q.isAstray || q.checkPatch() == nil {
+			return Reply{}, errNotOurs
+		}
+		q.dir = q.given
+	}
+	namesOutput := func(word string) bool { return strings.HasPrefix(word, "--output") }
+	reply, err := q.consult(0, q.words)
+	if err == nil && (reply.Output != "" || slices.ContainsFunc(q.words, namesOutput)) {
+		err = q.checkPatch()
+	}
+	return reply, err
+}
+
 // aboutOwnFiles runs a command that needs only the step's files.
 func (q *question) aboutOwnFiles() (Reply, error) {
 	if q.isOutside {

@@ -122,6 +122,13 @@ status --porcelain --ignore-submodules=none
 status --porcelain -- . side
 diff --quiet -- .
 diff --name-only --ignore-submodules=none
+diff --name-only --ignore-submodules HEAD
+diff-index --name-only --ignore-submodules=dirty HEAD
+diff-files --quiet --ignore-submodules=untracked
+status --porcelain --ignore-submodules
+status -s --ignore-submodules=dirty
+status --porcelain --ignore-submodules=untracked
+update-index --ignore-submodules --refresh
 update-index --really-refresh
 ls-files -m
 ls-files -d
@@ -220,6 +227,7 @@ func TestTheseCheckoutsGetAnswers(t *testing.T) {
 }
 
 func TestAnUnknownSettingRefusesTheCommandsThatMayReadIt(t *testing.T) {
+	withLaterGit(t, "core.novel log.novel diff.novel status.novel")
 	for setting, line := range map[string]string{"core.novel": "describe", "log.novel": "log -1 --format=%H",
 		"tag.novel": "tag --merged HEAD", "diff.novel": "diff --quiet", "status.novel": "status -s"} {
 		place := stage(t, testkit.GitScript(t, start+"echo >>a.c; git config "+setting+" true"))
