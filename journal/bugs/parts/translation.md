@@ -95,6 +95,9 @@
 | [Settings of git's gave false answers](../git-settings-passed-for-harmless.md) | The list is of the harmless ones. |
 | [A submodule's other branches were uploaded](../submodule-status-leaks.md) | Such a description is withheld. |
 | [A project found no tags and no hooks in `.git`](../git-had-no-tags.md) | They have their true names, or the listing fails. |
+| [The fix of git's answers refused ordinary work](../git-refuses-ordinary-work.md) | Settings that git never reads, an ignored submodule and a lost `TMPDIR` now pass. |
+| [`git diff --no-index` dropped the user's settings](../git-patch-drops-settings.md) | They refuse a patch by name. |
+| [A fresh clone configures again](../git-clone-configures-again.md) | Fixed for settings. Open for packed tags under a recursive glob. |
 | [A translated `make` does not notice a `touch`](../translation-misses-a-touch.md) | open |
 | [`init` needs a cluster for a Go outside `/usr`](../go-init-needs-a-cluster.md) | open |
 | [A cleanup that cannot run goes unnamed beside another failure](../cleanup-goes-unnamed.md) | open |
