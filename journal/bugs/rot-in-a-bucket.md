@@ -28,3 +28,6 @@ The times are medians of three on MinIO, on three processors of a busy machine, 
 | 100 MB | not counted | not counted | 0.04 s | 0.19 s |
 
 **Limit.** An object can still rot after the build. Nobody then gets wrong bytes, and the same build makes it again. If an output is a source that the bucket cannot read, the build waits a minute for it before its client sends it again.
+
+**That wait has no test yet.** On a real MinIO, a changed byte in the metadata of a source of 1.8 MB cost 68 to 69 s, in five runs of five. A source of 108 KB, or one that a step also read, was mended within a second.
+So was each behind a proxy that refused the object's `GET` with 503, or its `GET` and `HEAD` with 500. What else MinIO does there was not traced.
