@@ -121,3 +121,4 @@
 | [After a failover, a user failed for another's flood](../failover-shares-a-lack-of-room.md) | A lack of room is kept for nobody. |
 | [Slowness was answered by moves that fed an overload](../moves-feed-the-collapse.md) | Only death takes many builds at once. |
 | [A failed rerun has no event until its build ends](../failed-rerun-has-no-event.md) | open |
+| [Checks stayed on a crippled follower](../checks-stay-on-a-crippled-follower.md) | Checks and builds that have moved before leave too, after the others. |
