@@ -220,6 +220,26 @@ func movedOptions(options []string, dir, resolved string) (moved []string) {
 
 var listItem = lazy.Regexp(`[^;:,]+`)
 
+var fileOption = lazy.Regexp(
+	`(?:^| )(?:--cross-file|--native-file|--toolchain|-C|-D ?CMAKE_TOOLCHAIN_FILE(?::\w+)?)[= ]?` +
+		answers.Project + `/(.+)$`)
+
+// fromProject respells a file of settings that is named from the directory above the project, as builders name it.
+// That is the only relative path which release 0.10 found.
+func (c *initCommand) fromProject(options []string) []string {
+	respelt := slices.Clone(options)
+	for i, option := range options {
+		found := fileOption().FindStringSubmatch(strings.Join(options[max(i-1, 0):i+1], " "))
+		if found == nil || c.has(answers.Project) || !c.has(found[1]) {
+			continue
+		}
+		if start, ends := strings.CutSuffix(option, answers.Project+"/"+found[1]); ends {
+			respelt[i] = start + offline.ProjectDir + "/" + found[1]
+		}
+	}
+	return respelt
+}
+
 func (c *initCommand) recipe(targets, options []string) (map[string]any, error) {
 	dir, err := filepath.Abs(c.dir)
 	if err != nil {
@@ -228,7 +248,7 @@ func (c *initCommand) recipe(targets, options []string) (map[string]any, error) 
 	// As part of the recipe, these would run before any other target is done. They can be built all the same.
 	targets = slices.DeleteFunc(targets, func(target string) bool { return target == "clean" || goal.IsInstall(target) })
 	resolved, _ := filepath.EvalSymlinks(dir) // script reports a directory that is not there
-	script, err := c.script(targets, movedOptions(options, dir, cmp.Or(resolved, dir)))
+	script, err := c.script(targets, movedOptions(c.fromProject(options), dir, cmp.Or(resolved, dir)))
 	if err = cmp.Or(err, checkPaths(options, dir)); err != nil {
 		return nil, err
 	}

@@ -11,3 +11,5 @@
 **Test.** `TestARelativePathInAnOptionStartsAtTheProject`.
 
 **Cost.** The refusal at first [took too much for a path](init-refused-dots.md). An earlier recipe keeps its command, so `init` must be run again.
+
+**What that broke.** The only relative path that 0.10 found was one from the directory above the project, such as `--cross-file project/board.ini`, and an earlier tester's case used it. `init` still takes that for an option which names a file of settings, if the project has no folder `project` of its own. Other values stay as they are. `TestInitFindsAFileOfSettingsByTheNameThatBuildersGiveIt` shows it.

@@ -12,3 +12,12 @@ func TestInitTakesDotsThatAreNoInput(t *testing.T) {
 		"-DPROMPT=Please wait ...", "-DCMAKE_C_FLAGS=-ffile-prefix-map=..=. -DLOG(f,...)=", "-DUP=..", "-DTOP=../../",
 		"-DCMAKE_INSTALL_PREFIX=../beside", "-D", "CMAKE_RUNTIME_OUTPUT_DIRECTORY:PATH=../beside").Expect(t, 0)
 }
+
+func TestInitFindsAFileOfSettingsByTheNameThatBuildersGiveIt(t *testing.T) {
+	w := suiteCase{cmake: "add_executable(b a.c)"}.write(t)
+	w.Write("p/board.cmake", "")
+	w.Quarry("init", "-C", "p", "--file", "other.json", "--",
+		"--toolchain", "project/board.cmake", "-DTEXT=project/board.cmake").Expect(t, 0)
+	contains(t, "the recipe", w.Read("p/other.json"),
+		"'--toolchain' '/build/project/board.cmake' '-DTEXT=project/board.cmake'")
+}
