@@ -192,9 +192,6 @@ func (t *term) pinsProblem() string {
 	if len(stuck) > shown {
 		names = append(names, fmt.Sprintf("and %d more", len(stuck)-shown))
 	}
-	reason, effect := t.stuckPins.problem(stuck[0]), "holds up collection"
-	if t.sparesFolders() && !slices.ContainsFunc(stuck, func(pin *wire.Pin) bool { return !isBoundedByRenewal(pin) }) {
-		effect = "keeps the folders of its last renewal"
-	}
-	return fmt.Sprintf("cannot renew the pin %s, which %s: %s", strings.Join(names, ", "), effect, reason)
+	reason := t.stuckPins.problem(stuck[0])
+	return fmt.Sprintf("cannot renew the pin %s, which holds up collection: %s", strings.Join(names, ", "), reason)
 }

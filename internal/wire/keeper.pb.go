@@ -25,7 +25,6 @@ type PinnedBlobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Horizon       uint32                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // as it would be without these blobs' pins; only in the last message
 	Digests       []byte                 `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
-	Periods       []uint32               `protobuf:"varint,3,rep,packed,name=periods,proto3" json:"periods,omitempty"` // whose folders stay whole. Only from protocol 11 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,13 +69,6 @@ func (x *PinnedBlobs) GetHorizon() uint32 {
 func (x *PinnedBlobs) GetDigests() []byte {
 	if x != nil {
 		return x.Digests
-	}
-	return nil
-}
-
-func (x *PinnedBlobs) GetPeriods() []uint32 {
-	if x != nil {
-		return x.Periods
 	}
 	return nil
 }
@@ -476,11 +468,10 @@ var File_keeper_proto protoreflect.FileDescriptor
 
 const file_keeper_proto_rawDesc = "" +
 	"\n" +
-	"\fkeeper.proto\x12\tquarry.v1\"[\n" +
+	"\fkeeper.proto\x12\tquarry.v1\"G\n" +
 	"\vPinnedBlobs\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\rR\ahorizon\x12\x18\n" +
-	"\adigests\x18\x02 \x01(\fR\adigests\x12\x18\n" +
-	"\aperiods\x18\x03 \x03(\rR\aperiods\"\x17\n" +
+	"\adigests\x18\x02 \x01(\fR\adigestsJ\x04\b\x03\x10\x04\"\x17\n" +
 	"\x15CollectAroundResponse\"\x8e\x02\n" +
 	"\fProbeRequest\x121\n" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +

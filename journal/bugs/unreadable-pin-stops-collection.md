@@ -1,20 +1,17 @@
-# A pinned directory that the bucket could not read stopped collection
+# A pinned directory that the bucket cannot read stops collection
 
-**How it showed.** The server listed the only copy of a pinned directory, and failed each read of it. Nothing was collected any more. `pins` and `status` named the pin, and nothing was lost.
+Open. Found by a tester of the core. Release 0.8 took such an object for gone, and went on.
 
-**Found by.** A tester of the core.
+**How it shows.** The server lists the only copy of a pinned directory, and fails each read of it. Nothing is collected any more. `pins` and `status` name the pin, and nothing is lost.
 
-**Cause.** Unreadable is not gone, and nobody can say what lies below that directory. So the horizon stayed at the pin's last renewal, and a bucket was collected only up to one horizon.
+**Cause.** Unreadable is not gone, and nobody can say what lies below that directory. So the horizon stays at the pin's last renewal, and a bucket is collected only up to one horizon.
 
-**Fix.** A renewal leaves each of a pin's blobs in a folder from the period before its start to that of its end. The leader notes the period in which it first sees each renewal in the ledger, which is no earlier than that end.
-If it cannot name a pin's blobs, it tells the collecting node to leave those folders whole, and all else goes. That begins with protocol 11, since a node of 0.10 would pass over the list.
+The same happens if the list of what a pinned build holds cannot be read.
 
-**Rejected.** A fixed number of folders after the renewal's start. The renewal of a large pin can take any time.
+**A fix that was undone.** The leader noted the periods of each pin's last complete renewal. When it could not name a pin's blobs, it had those folders kept whole, and all else collected.
 
-**Tests.** `TestAPinnedDirectoryThatCannotBeReadHoldsUpNoLaterContent` and `TestAPinKeepsEachFolderThatItsRenewalMayHaveWritten`. The first now waits for periods to pass in place of three seconds, and also reads the file below the directory at its end.
+That lost data, as a tester of the fix showed in 6 of 6 runs. The wrong guess was that those folders still have all of the pin's blobs. A round that can name the blobs deletes an old copy once there is a good one in a later folder, and spares that one only by its digest. If the next round could not name them, the later folder went, with the only copy of a sound file. One second in which the directory could not be read was enough. This bug loses nothing, so it is the lesser one.
 
-**Cost.** A new leader sees the renewal later, so each failover keeps the folders of one more retention time until the pin is mended.
+**Not tried.** Keep an overdue pin's folders whole in every round, or extend them to the present at each round that names its blobs. Either must allow for folders that an earlier leader has thinned. Field 3 of `PinnedBlobs` carried the periods, and is reserved.
 
-**Limit.** This covers pins of stored content that are not lost. A build's pin is named by its stored list, so no directory holds it up. If that list itself cannot be read, collection still waits, because a build's content can come after a renewal.
-
-**Marked.** `TestAPinnedBuildWhoseListCannotBeReadHoldsUpNoLaterContent` shows that.
+**Tests.** `TestAPinnedDirectoryThatCannotBeReadHoldsUpNoLaterContent` and `TestAPinnedBuildWhoseListCannotBeReadHoldsUpNoLaterContent` are expected to fail.

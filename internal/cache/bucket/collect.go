@@ -12,17 +12,11 @@ import (
 // Collect implements storage.Store. Every gateway may run it, at any time.
 func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	s.claim.horizon.Store(uint32(horizon))
-	return s.CollectAround(ctx, horizon, Pinned{})
+	return s.CollectAround(ctx, horizon, nil)
 }
 
-// Pinned is what a collection must leave, however old.
-type Pinned struct {
-	Blobs   map[content.Digest]bool // a good copy of each
-	Periods map[content.Period]bool // their generations, whole
-}
-
-// CollectAround collects all but what is pinned. It needs no room.
-func (s *Store) CollectAround(ctx context.Context, horizon content.Period, pinned Pinned) error {
+// CollectAround collects, but leaves a good copy of each pinned blob, however old. It needs no room.
+func (s *Store) CollectAround(ctx context.Context, horizon content.Period, pinned map[content.Digest]bool) error {
 	all, err := s.generations(ctx)
 	if err != nil {
 		return err
@@ -31,7 +25,7 @@ func (s *Store) CollectAround(ctx context.Context, horizon content.Period, pinne
 	for _, g := range all {
 		if s.keeps(g, horizon) {
 			live = append(live, g)
-		} else if g.cluster == s.cluster && !pinned.Periods[g.period] {
+		} else if g.cluster == s.cluster {
 			dead = append(dead, g)
 		}
 	}
@@ -46,7 +40,7 @@ func (s *Store) CollectAround(ctx context.Context, horizon content.Period, pinne
 	if err != nil {
 		return err
 	}
-	for digest := range pinned.Blobs {
+	for digest := range pinned {
 		if _, renewed := spared[digest]; !renewed {
 			spared[digest] = true
 		}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -17,7 +16,7 @@ var errMayNotCollect = status.Error(codes.FailedPrecondition, "this cache node m
 // A sparing asks for one collection around pinned blobs.
 type sparing struct {
 	horizon content.Period
-	pinned  bucket.Pinned
+	pinned  map[content.Digest]bool
 	done    chan error
 }
 
@@ -26,8 +25,7 @@ func (n *node) CollectAround(stream wire.CacheKeeper_CollectAroundServer) error 
 	if n.bucket == nil {
 		return errMayNotCollect
 	}
-	pinned := bucket.Pinned{Blobs: map[content.Digest]bool{}, Periods: map[content.Period]bool{}}
-	asked := sparing{pinned: pinned, done: make(chan error, 1)}
+	asked := sparing{pinned: map[content.Digest]bool{}, done: make(chan error, 1)}
 	for {
 		part, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -40,10 +38,7 @@ func (n *node) CollectAround(stream wire.CacheKeeper_CollectAroundServer) error 
 			return errMalformed
 		}
 		for _, digest := range digests {
-			pinned.Blobs[digest] = true
-		}
-		for _, period := range part.GetPeriods() {
-			pinned.Periods[content.Period(period)] = true
+			asked.pinned[digest] = true
 		}
 		asked.horizon = content.Period(part.GetHorizon())
 	}
