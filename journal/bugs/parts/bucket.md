@@ -37,7 +37,7 @@
 | [A cache node that began past its bucket's quota never got an anchor](../no-anchor-past-the-quota.md) | It shares one, or makes it late. |
 | [One stalled answer of a bucket failed a build](../stalled-reads-of-a-bucket.md) | A silent read is made again after 10 s. |
 | [A large pin's own copies keep a bucket past its quota](../pins-copies-fill-a-bucket.md) | Open. Each renewal is a copy |
-| [A pinned directory that the bucket could not read stopped collection](../unreadable-pin-stops-collection.md) | It keeps only the folders of its last renewal. |
+| [A pinned directory that the bucket cannot read stops collection](../unreadable-pin-stops-collection.md) | Open. A fix lost data, and was undone. |
 | [`add-scheduler` failed on a bucket](../scheduler-beside-a-bucket.md) | It copied a cache node's setting. |
 | [A copy collected the original's bucket](../copy-collects-the-bucket.md) | With a bucket, `up` lets no copy elect by itself. |
 | [A restore dropped the bucket](../restore-drops-the-bucket.md) | It set aside the record that guards against that. |
@@ -48,3 +48,4 @@
 | [An object that rotted in MinIO was never made again](../refusal-hides-rot.md) | Its refusals passed for overload. |
 | [One slow blob held up all small reads of a gateway](../slow-blob-holds-a-lane.md) | A late round gives up its lane. |
 | [A blob that two nodes write to a bucket counts twice](../blobs-count-twice.md) | open |
+| [A lone cache node that goes back to 0.10 leaves folders for good](../going-back-keeps-folders.md) | Open. 0.10 cannot read its note. |
