@@ -30,6 +30,8 @@ func (s *Store) readObject(ctx context.Context, request func() error) error {
 			if err = request(); isDenial(err) { // again, since the keys may have just been renewed
 				lone = loneRefusals
 			}
+		} else if isOverload(err) {
+			lone = 0
 		} else if isRefusal(err) {
 			if refusals++; refusals > usualRefusals && s.servesOthers(ctx) {
 				lone++
@@ -47,6 +49,14 @@ func (s *Store) readObject(ctx context.Context, request func() error) error {
 	}
 	s.reading.forgive(refusals)
 	return storage.ErrUnread
+}
+
+// isOverload reports a refusal that tells nothing of the object, though others are served: Amazon limits the rate of
+// each prefix by itself. A 503 goes by its status, since the answer to a HEAD has no body to name a code.
+func isOverload(err error) bool {
+	answer := minio.ToErrorResponse(err)
+	return answer.StatusCode == http.StatusTooManyRequests ||
+		answer.StatusCode == http.StatusServiceUnavailable && answer.Code != "SlowDownRead"
 }
 
 // isDenial reports an answer that no repeat would change, as for an object that is archived, or whose key of
