@@ -38,17 +38,19 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 	for i, place := range asked {
 		digests[i] = question.Blobs[place].Digest
 	}
-	sizeOf := s.size
+	sizeOf := func(ctx context.Context, o object, by measure, _ bool) (int64, error) { return s.size(ctx, o, by) }
 	if question.ReadBack {
-		sizeOf = s.verify
+		back := s.beginReadBack()
+		defer back.end()
+		sizeOf = back.verify
 	}
-	lookBy := func(by measure) look {
+	lookBy := func(by measure, sure bool) look {
 		return func(ctx context.Context, i int, o object) (bool, error) {
 			var size int64
 			var err error
 			if question.Keep {
 				size, err = s.stamp(ctx, o, by, question.Blobs[asked[i]].Period, question.Leaves)
-			} else if size, err = sizeOf(ctx, o, by); size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
+			} else if size, err = sizeOf(ctx, o, by, sure); size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
 				// A build from before a restore may be about to report it,
 				// and the other cluster may delete it at any time.
 				_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
@@ -60,11 +62,11 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 		}
 	}
 	q := s.newSearch(digests)
-	if err := q.among(ctx, s.likely, lookBy(s.length)); err != nil || question.Uploading {
+	if err := q.among(ctx, s.likely, lookBy(s.length, false)); err != nil || question.Uploading {
 		return sizes, err
 	}
 	clear(q.tried) // those misses may rest on the 404 of a proxy
-	err = q.everywhere(ctx, lookBy(s.sureLength))
+	err = q.everywhere(ctx, lookBy(s.sureLength, true))
 	for i, unread := range q.unread {
 		if unread {
 			sizes[asked[i]] = chunk.Unread

@@ -28,28 +28,42 @@ func (s *Store) renewalKey(r renewal) string {
 	return fmt.Sprintf("%s%s-%d.%s", s.renewalsOf(r.from.generation), r.from.digest.Hex(), r.to, r.writer)
 }
 
-// takeTurn waits while another call makes the same copy, so that a node makes it once. That is progress for as long as
-// the other makes any. It gives up on one that is stalled, since two copies only cost time.
-func (s *Store) takeTurn(ctx context.Context, to object) (end func()) {
-	type turn struct {
-		progress *storage.Progress
-		over     chan struct{}
+// A turn is work that one call does while others wait for it.
+type turn struct {
+	progress *storage.Progress
+	over     chan struct{}
+}
+
+func newTurn(ctx context.Context) turn { return turn{storage.ProgressOf(ctx), make(chan struct{})} }
+
+// await reports whether the turn is over. The wait is progress for as long as the turn makes any. It gives up on one
+// that is stalled, since doing the work twice only costs time.
+func (t turn) await(ctx context.Context) bool {
+	for {
+		select {
+		case <-t.over:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(chunk.PulseInterval):
+			if t.progress == nil || t.progress.Stalled() > checkInterval {
+				return false
+			}
+			storage.ProgressOf(ctx).Note()
+		}
 	}
-	own := turn{storage.ProgressOf(ctx), make(chan struct{})}
+}
+
+// takeTurn waits while another call makes the same copy, so that a node makes it once.
+func (s *Store) takeTurn(ctx context.Context, to object) (end func()) {
+	own := newTurn(ctx)
 	for {
 		held, taken := s.renewing.LoadOrStore(to, own)
 		if !taken {
 			return func() { s.renewing.Delete(to); close(own.over) }
 		}
-		select {
-		case <-held.(turn).over:
-		case <-ctx.Done():
+		if !held.(turn).await(ctx) {
 			return func() {}
-		case <-time.After(chunk.PulseInterval):
-			if other := held.(turn).progress; other == nil || other.Stalled() > checkInterval {
-				return func() {}
-			}
-			own.progress.Note()
 		}
 	}
 }

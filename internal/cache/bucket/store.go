@@ -74,6 +74,7 @@ type Store struct {
 	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
 	writes           singleflight.Group // of small objects, by key
 	renewing         sync.Map           // see takeTurn
+	readBacks        readBacks
 	unhealthy        atomic.Bool
 	unproven         atomic.Bool // it confirms no write until prove has passed
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.

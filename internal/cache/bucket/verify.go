@@ -16,6 +16,9 @@ import (
 // chunksInTurn is how many chunks of one object are read back at a time.
 const chunksInTurn = 4
 
+// isLong reports whether a blob takes several turns to read back.
+func isLong(size int64) bool { return chunk.Count(size) > chunksInTurn }
+
 // statedSize returns the size that an object's length gives its blob, or -1 if there is none.
 func (s *Store) statedSize(ctx context.Context, o object, by measure) (int64, error) {
 	length, err := by(ctx, s.blobKey(o))
@@ -51,6 +54,11 @@ func (s *Store) verify(ctx context.Context, o object, by measure) (int64, error)
 	if size < 0 {
 		return -1, err
 	}
+	return s.readWhole(ctx, o, size)
+}
+
+// readWhole is verify for an object whose stated size is known.
+func (s *Store) readWhole(ctx context.Context, o object, size int64) (_ int64, err error) {
 	r, leave := s.joinReading(readingName{o, size})
 	defer leave()
 	for done := false; !done; storage.ProgressOf(ctx).Note() {
@@ -89,7 +97,7 @@ type reading struct {
 
 func (m *memory) joinReading(name readingName) (r *reading, leave func()) {
 	r = &reading{readingName: name, turn: semaphore.NewWeighted(1), hash: sha256.New()}
-	if chunk.Count(name.size) <= chunksInTurn { // a wait for the only turn would show no progress
+	if !isLong(name.size) { // a wait for the only turn would show no progress
 		return r, func() {}
 	}
 	m.mu.Lock()
