@@ -7,7 +7,7 @@
 **Cause.** MinIO answers 503 `SlowDownRead` for rotten bytes, and 500 for rotten metadata. Both passed for overload, so the read was repeated for as long as its caller waited, and narrowed the node's window for everybody.
 
 **Fix.** From a read's fourth refusal on, the node also reads the object `format`. If that succeeds eight times in a row beside a refusal, the object is unreadable, as an archived one is, and the window gets back what those refusals took.
-A 400 or 403 for one object alone counts at once. An unreadable mark, note or claim is written again.
+A 429 or a plain 503 [never counts](throttled-prefix-passes-for-rot.md). A 400 or 403 for one object alone counts at once. An unreadable mark, note or claim is written again.
 
 **Rejected.** Counting the successes of other requests. A quiet node has none for seconds, and under a limit on the rate some always succeed.
 

@@ -49,3 +49,5 @@
 | [One slow blob held up all small reads of a gateway](../slow-blob-holds-a-lane.md) | A late round gives up its lane. |
 | [A blob that two nodes write to a bucket counts twice](../blobs-count-twice.md) | open |
 | [A lone cache node that goes back to 0.10 leaves folders for good](../going-back-keeps-folders.md) | Open. 0.10 cannot read its note. |
+| [A bucket that throttled one prefix failed builds](../throttled-prefix-passes-for-rot.md) | A plain 503 or a 429 is never taken for rot. |
+| [Simultaneous hits each read everything back](../hits-each-read-back.md) | They share each reading that begins after they ask. |
