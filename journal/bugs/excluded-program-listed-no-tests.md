@@ -11,3 +11,5 @@
 **Test.** `TestAProgramOutsideAllListsItsTests`.
 
 **Cost.** Such programs are built before the tests are listed, and a broken one fails the command. A chosen program that the recipe does not build takes one more round and configuration. Other commands of the recipe's targets still do not run, so a test that needs a file of `check` fails, as it does after `ninja && ctest`.
+
+**Two holes in the fix.** A second tester found that the suite still passed without such a test if the program had a `VERSION`, or if a rule of its own wrote the list. CMake puts the commands that follow a versioned link on the edge of its other name, which the fix did not take for a link. That edge and a rule that writes a `.cmake` file now count too, and a test gets the edge that listed it. The same test has a case for each.

@@ -18,6 +18,22 @@ func TestAProgramOutsideAllListsItsTests(t *testing.T) {
 			expectTests(t, w, 1, cases+" good")
 		})
 	}
+	t.Run("with a version", func(t *testing.T) {
+		const version = "set_target_properties(g PROPERTIES VERSION 1.2)\n"
+		w := suiteCase{cmake: program + version + discover + "POST_BUILD)", files: files}.write(t)
+		expectTests(t, w, 1, cases, "p/build.json^g")
+		w.Shell("cd p; " + withCheck)
+		expectTests(t, w, 1, cases+" good")
+	})
+	t.Run("by a rule that writes a script", func(t *testing.T) {
+		const rule = `add_custom_command(OUTPUT g.cmake DEPENDS g VERBATIM
+				COMMAND sh -c "echo 'add_test(added $<TARGET_FILE:g>)' >g.cmake")
+			add_custom_target(listed DEPENDS g.cmake)
+			add_dependencies(check listed)
+			file(WRITE ${CMAKE_BINARY_DIR}/inc.cmake "include(${CMAKE_BINARY_DIR}/g.cmake OPTIONAL)")
+			set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_BINARY_DIR}/inc.cmake)`
+		expectTests(t, suiteCase{cmake: program + rule, files: files, prepare: withCheck}.write(t), 1, "added:failure good")
+	})
 	t.Run("by its own command", func(t *testing.T) {
 		const list = "add_custom_command(TARGET g POST_BUILD COMMAND sh ${CMAKE_SOURCE_DIR}/list $<TARGET_FILE:g>)"
 		expectTests(t, suiteCase{cmake: program + list, files: files, prepare: withCheck}.write(t), 1, "added:failure good")

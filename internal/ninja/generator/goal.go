@@ -61,13 +61,15 @@ func isLinked(node *manifest.Node) bool {
 	return strings.Contains(node.Producer.Rule, "_LINKER_") || strings.HasPrefix(node.Producer.Rule, "CMAKE_SYMLINK_")
 }
 
-// addRecipesPrograms adds the programs that the recipe builds beyond "all", if they may add to the list of tests.
+// addRecipesPrograms adds the programs and scripts that the recipe builds beyond "all", if they may add tests.
 func (x *Translation) addRecipesPrograms() {
 	for _, name := range x.Targets {
 		targets, _ := x.Graph.Targets([]string{name}) // one that the manifest cannot build has no programs
 		edges, _ := x.Graph.Needed(targets)
 		for _, edge := range edges {
-			if x.inAll[edge.ID] || !linksProgram(edge) {
+			// The commands that follow a link with a version are on the edge of its other name.
+			links := linksProgram(edge) || strings.HasPrefix(edge.Rule, "CMAKE_SYMLINK_EXECUTABLE")
+			if x.inAll[edge.ID] || !links && !slices.ContainsFunc(edge.AllOutputs(), isCMakeScript) {
 				continue
 			} else if x.asksPrograms = x.asksPrograms || !onlyLists(edge); x.asksPrograms {
 				x.targets = append(x.targets, edge.AllOutputs()[0])
@@ -75,6 +77,8 @@ func (x *Translation) addRecipesPrograms() {
 		}
 	}
 }
+
+func isCMakeScript(node *manifest.Node) bool { return path.Ext(node.Path) == ".cmake" }
 
 // MesonsTests is the target that Meson builds before it runs its tests.
 const MesonsTests = "meson-test-prereq"

@@ -69,6 +69,17 @@ func (g *graph) makers(files []string) *big.Int {
 	return set
 }
 
+// withListings returns some edges outside "all", and those that follow them at once and may list their tests.
+func (g *graph) withListings(edges *big.Int) *big.Int {
+	set := new(big.Int).Set(edges)
+	for i, edge := range g.Edges {
+		if edge.Extra && edge.Asks && slices.ContainsFunc(edge.Needs, func(need int) bool { return edges.Bit(need) == 1 }) {
+			set.SetBit(set, i, 1)
+		}
+	}
+	return set
+}
+
 // withNeeds returns some edges and all that they need.
 func (g *graph) withNeeds(edges *big.Int) *big.Int {
 	set := new(big.Int).Set(edges)

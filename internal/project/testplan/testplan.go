@@ -101,7 +101,7 @@ func (p *Plan) Next() (*Round, error) {
 	if p.graph != nil && p.waitsInVain() {
 		p.graph, p.goal.Broken = nil, slices.Sorted(slices.Values(p.broken))
 	} else if p.graph != nil && p.lacksTarget() {
-		p.graph, p.goal.Target = nil, p.targetFiles[0]
+		p.graph, p.goal.Target = nil, p.targetFiles[len(p.targetFiles)-1] // with a version, the name that is made last
 	}
 	switch {
 	case p.stuck:
@@ -155,7 +155,7 @@ func (p *Plan) waitsInVain() bool {
 // whole returns the edges of a test's whole tree, broken or not.
 func (p *Plan) whole(t *test) *big.Int {
 	if own := common(p.graph.makers(t.Needs), p.graph.extra); own.Sign() != 0 {
-		return union(p.graph.all, p.graph.withNeeds(own))
+		return union(p.graph.all, p.graph.withNeeds(p.graph.withListings(own)))
 	}
 	return p.graph.all
 }
