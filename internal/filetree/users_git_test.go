@@ -32,6 +32,8 @@ func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
 		{"in a hook that has changed its directory", inHook, "w/d", "GIT_DIR=../.git", ".", "a"},
 		{"named by GIT_DIR alone, with tracked files", `git init -q r; put r/d/a; git -C r add .; ` + apart,
 			"w", "GIT_DIR=../r/.git", ".", "d/a"},
+		{"named by GIT_DIR alone, from a subdirectory", `git init -q r; put r/d/a; git -C r add .; ` + apart +
+			`; echo .env >w/d/.gitignore`, "w/d", "GIT_DIR=../../r/.git", ".", "a"},
 		{"in a hook that has exported the files", inHook + `; cd w; git add -f .; git checkout-index -a --prefix=../x/src/`,
 			"x", "GIT_DIR=../w/.git", "src", "d/.env d/a"},
 		{"in the hook of a bare repository", apart, "w", "GIT_DIR=.", "d", ".env a"},

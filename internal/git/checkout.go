@@ -72,10 +72,21 @@ func (c *Checkout) hasAdopted(dir string) bool {
 }
 
 // liesElsewhere reports whether the index has files, and none of them is here, as when a hook has left its work tree.
+// Here may also be a subdirectory of that work tree, whose files the index names from further up.
 func (c *Checkout) liesElsewhere() bool {
 	isHere := func(name string) bool {
-		_, err := os.Lstat(c.absolute(name))
-		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+		for from := 0; ; {
+			if strings.HasSuffix(c.Top+"/", "/"+name[:from]) {
+				if _, err := os.Lstat(c.absolute(name[from:])); !errors.Is(err, fs.ErrNotExist) &&
+					!errors.Is(err, syscall.ENOTDIR) {
+					return true
+				}
+			}
+			slash := strings.IndexByte(name[from:], '/')
+			if from += slash + 1; slash < 0 {
+				return false
+			}
+		}
 	}
 	return c.ReadIndex(context.Background()) == nil && len(c.index) > 0 && !slices.ContainsFunc(c.index, isHere)
 }

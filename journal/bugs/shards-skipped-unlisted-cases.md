@@ -11,3 +11,4 @@
 **Test.** `TestTheFirstShardRunsTheCasesThatAreNotListed`. The tests' stand-in for GoogleTest has learnt such filters.
 
 **Cost.** The first shard has all unlisted cases. If the test sets `GTEST_FILTER`, that shard's second listing differs, and it runs the whole test.
+A tester measured that: four shards took 16, 4, 4 and 4 s, where 0.10 took 4 s each. It is open. The others' cases could be added to the negative part of that filter.
