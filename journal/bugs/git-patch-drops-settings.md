@@ -13,3 +13,5 @@ Found by a tester of the fix.
 **Not covered.** A command that prints nothing is taken to be free of settings, which is untrue where a `textconv` decides the exit code.
 
 **Tests.** `TestAPatchOfTwoFilesHeedsTheSettings`, `TestAPatchInTheBuildDirectoryHeedsTheSettings`.
+
+**Open.** A second tester found that the refusal of a patch is too wide. With `diff.algorithm` set, `git diff --no-index --name-only` is refused, though it prints only names.

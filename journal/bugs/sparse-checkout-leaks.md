@@ -16,5 +16,3 @@ With the scratch index only a name that matches the absent `.gitignore` itself, 
 **Cost.** One `lstat` for each tracked `.gitignore` above an untracked path. Where one is absent, three more runs of git for each round of questions.
 
 **Tests.** `TestSourcesAreGitsOwnListInRandomCheckouts` compares with `git ls-files` in over twenty kinds of checkout, with random rules and files. `TestANameThatGitWouldTakeForAbsentRulesIsRefused`.
-
-**Open.** A second tester found that the refusal of a patch is too wide. With `diff.algorithm` set, `git diff --no-index --name-only` is refused, though it prints only names.
