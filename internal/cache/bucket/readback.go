@@ -6,16 +6,20 @@ package bucket
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 )
 
-// readBacks has the latest pass at each object, until the question that made it is answered.
+// readBacks has the latest pass at each object, for as long as an open question may take it.
 type readBacks struct {
 	mu        sync.Mutex
-	questions uint64 // how many have come
+	questions uint64   // how many have come
+	open      []uint64 // the numbers of those not yet answered, in order
 	latest    map[passName]*pass
+	swept     int // how many passes the last sweep left
 }
 
 type passName struct {
@@ -44,23 +48,25 @@ type readBack struct {
 	*readBacks
 	store  *Store
 	number uint64
-	made   []*pass
 }
 
 func (s *Store) beginReadBack() *readBack {
 	s.readBacks.mu.Lock()
 	defer s.readBacks.mu.Unlock()
 	s.readBacks.questions++
+	s.readBacks.open = append(s.readBacks.open, s.readBacks.questions)
 	return &readBack{readBacks: &s.readBacks, store: s, number: s.readBacks.questions}
 }
 
 func (q *readBack) end() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, p := range q.made {
-		if q.latest[p.name] == p {
-			delete(q.latest, p.name)
-		}
+	q.open = slices.DeleteFunc(q.open, func(number uint64) bool { return number == q.number })
+	if len(q.open) == 0 {
+		q.latest, q.swept = nil, 0
+	} else if len(q.latest) > 2*q.swept { // so that sweeps cost no more than the passes did
+		maps.DeleteFunc(q.latest, func(_ passName, p *pass) bool { return p.after < q.open[0] })
+		q.swept = len(q.latest)
 	}
 }
 
@@ -102,7 +108,6 @@ func (q *readBack) join(ctx context.Context, name passName) (p *pass, own bool) 
 		return p, false
 	}
 	p = &pass{turn: newTurn(ctx), name: name, after: q.questions}
-	q.made = append(q.made, p)
 	remember(&q.latest, name, p)
 	return p, true
 }

@@ -63,7 +63,7 @@ func TestQuestionsThatComeTogetherShareTheirReadingBack(t *testing.T) {
 			})
 		}
 		crowd.Wait()
-		if reads := bucket.reads.Load(); reads < blobs || reads > 3*blobs {
+		if reads := bucket.reads.Load(); reads < blobs || reads > 2*blobs {
 			t.Errorf("%d blobs took %d reads", blobs, reads)
 		}
 	})
