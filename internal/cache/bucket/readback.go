@@ -79,8 +79,8 @@ func (q *readBack) verify(ctx context.Context, o object, by measure, sure bool) 
 	for ; !own; p, own = q.join(passing, p.name) {
 		if !p.await(ctx) {
 			return q.store.verify(ctx, o, by)
-		} else if p.answers(q) {
-			storage.ProgressOf(ctx).Note()
+		}
+		if progress.Note(); p.answers(q) { // the wait is no stall of the next pass
 			break
 		}
 	}
