@@ -103,3 +103,4 @@
 | [A cleanup that cannot run goes unnamed beside another failure](../cleanup-goes-unnamed.md) | open |
 | [A program outside `all` listed no tests](../excluded-program-listed-no-tests.md) | The listing gets the recipe's programs, and a chosen one. |
 | [A test's program was not built if it had a version](../versioned-test-program-not-built.md) | CMake's symbolic links count as its links do. |
+| [`quarry test` passes without the tests that a custom target outside `all` lists](../custom-target-lists-no-tests.md) | open |
