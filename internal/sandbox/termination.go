@@ -1,7 +1,8 @@
 package sandbox
 
 import (
-	"fmt"
+	"os"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,17 +22,35 @@ func (l *line) terminate() {
 type termination struct {
 	builder *channel
 	root    string
+	pids    string // the link to the jail's namespace of processes
 	begun   bool
+	sent    bool
 }
 
 // heed is called at each round. Every process gets the signal, since a shell would not pass it on to a test's runner.
 func (t *termination) heed() {
-	if t.begun || !t.builder.hasHungUp() {
+	if t.sent || !t.builder.hasHungUp() {
 		return
 	}
 	t.begun = true
-	for _, pid := range processesIn(t.root) {
-		dir, err := unix.Open(fmt.Sprint(t.root, "/proc/", pid), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	proc, err := os.Open(t.root + "/proc")
+	if err != nil {
+		return
+	}
+	defer proc.Close()
+	// Until init has changed its root, this lists other steps' processes too. The next round tries again.
+	var listed, own unix.Stat_t
+	if unix.Fstatat(int(proc.Fd()), "1/ns/pid", &listed, 0) != nil || unix.Stat(t.pids, &own) != nil ||
+		listed.Ino != own.Ino || listed.Dev != own.Dev {
+		return
+	}
+	t.sent = true
+	names, _ := proc.Readdirnames(0)
+	for _, name := range names {
+		if pid, err := strconv.Atoi(name); err != nil || pid == 1 {
+			continue
+		}
+		dir, err := unix.Openat(int(proc.Fd()), name, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err != nil { // it has just ended
 			continue
 		}

@@ -106,3 +106,4 @@
 | [Two clocks were compared in a time namespace](../two-clocks.md) | A builder's instants are the machine's. |
 | [An endless URL failed fetches that had a sound one](../endless-url-fills-the-disk.md) | A download stops before the disk is full. |
 | [A builder's pause counts towards a fetch's timeout](../pause-times-a-fetch-out.md) | open |
+| [A step that timed out as it started sent SIGTERM to other steps](../timeout-ends-other-steps.md) | The supervisor first checks that it lists the processes of its own jail. |
