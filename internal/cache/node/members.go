@@ -17,22 +17,25 @@ import (
 
 var errRemoved = errors.New("this node was removed from the cluster")
 
-// followMembers repairs under each list of cache nodes in turn, until ctx ends or the node is removed.
-func (n *node) followMembers(ctx context.Context, config *cluster.NodeConfig) error {
-	for ctx.Err() == nil {
-		members := n.roster.Members()
-		if slices.Contains(members.Retired, config.Name) {
-			return errRemoved
-		}
-		plan := repair.NewPlan(members, config.Name)
-		if n.bucket != nil {
-			plan.Peers = nil // they have nothing that it lacks
-		}
-		n.update(func(state *repair.State) {
-			state.Adopt(time.Now(), plan)
-			state.Vacated = n.bucket != nil // a gateway holds nothing
-			n.revision, state.Spread = members.Revision, members.Spread
-		})
+// adoptMembers plans for the present list of cache nodes. The first plan is made before the node serves, since a
+// node with none would pass over the probe that records it.
+func (n *node) adoptMembers() (cluster.Members, repair.Plan) {
+	members := n.roster.Members()
+	plan := repair.NewPlan(members, n.name)
+	if n.bucket != nil {
+		plan.Peers = nil // they have nothing that it lacks
+	}
+	n.update(func(state *repair.State) {
+		state.Adopt(time.Now(), plan)
+		state.Vacated = n.bucket != nil // a gateway holds nothing
+		n.revision, state.Spread = members.Revision, members.Spread
+	})
+	return members, plan
+}
+
+// followMembers repairs under the adopted plan, and then under each later one, until ctx ends or the node is removed.
+func (n *node) followMembers(ctx context.Context, config *cluster.NodeConfig, members cluster.Members, plan repair.Plan) error {
+	for !slices.Contains(members.Retired, config.Name) {
 		during, end := context.WithCancel(ctx)
 		tasks, during := errgroup.WithContext(during)
 		if n.store != nil {
@@ -46,11 +49,12 @@ func (n *node) followMembers(ctx context.Context, config *cluster.NodeConfig) er
 		}
 		n.awaitOtherCaches(during, members)
 		end()
-		if err := tasks.Wait(); err != nil {
+		if err := tasks.Wait(); err != nil || ctx.Err() != nil {
 			return err
 		}
+		members, plan = n.adoptMembers()
 	}
-	return nil
+	return errRemoved
 }
 
 // awaitOtherCaches passes over the revisions that leave the cache nodes as they are.

@@ -205,7 +205,8 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	n.uploads.alive, n.uploads.byName = ctx, map[uploadName]*upload{}
-	tasks.Go(func() error { return n.followMembers(ctx, config) })
+	members, plan := n.adoptMembers()
+	tasks.Go(func() error { return n.followMembers(ctx, config, members, plan) })
 	tasks.Go(func() error { enrol.FollowRevocations(ctx, link, gate); return nil })
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
 	tasks.Go(func() error { n.proveSuggestions(ctx); return nil })
@@ -258,7 +259,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 			n.bucket.Hear(state.Period)
 		}
 		// Under an older list, the node would miss the peers that have its blobs' other copies.
-		planned := state.Followers != nil && n.revision >= request.GetRevision()
+		planned := n.revision >= request.GetRevision()
 		if request.GetRecordedIncarnation() == n.incarnation && planned && !state.Recorded {
 			state.Recorded, state.FirstStart = true, request.GetFirstStart()
 			n.anchors = request.GetAnchors()
