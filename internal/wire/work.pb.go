@@ -756,9 +756,12 @@ func (x *Joiners) GetBuilds() []string {
 // Inputs that a coming lease will probably have, or nearly. The builder fetches and
 // prepares them in the background. It is only advice, and ends with its stream.
 type Prefetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Inputs        []*NamedNode           `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"` // perhaps only some of the step's
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Inputs []*NamedNode           `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"` // perhaps only some of the step's
+	// In place of inputs: those of a generator, of which only the directories and its sample's read set are fetched.
+	Skimmed       []*NamedNode `protobuf:"bytes,3,rep,name=skimmed,proto3" json:"skimmed,omitempty"`
+	Sample        []*NamedNode `protobuf:"bytes,4,rep,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +806,20 @@ func (x *Prefetch) GetSerial() uint64 {
 func (x *Prefetch) GetInputs() []*NamedNode {
 	if x != nil {
 		return x.Inputs
+	}
+	return nil
+}
+
+func (x *Prefetch) GetSkimmed() []*NamedNode {
+	if x != nil {
+		return x.Skimmed
+	}
+	return nil
+}
+
+func (x *Prefetch) GetSample() []*NamedNode {
+	if x != nil {
+		return x.Sample
 	}
 	return nil
 }
@@ -1863,10 +1880,12 @@ const file_work_proto_rawDesc = "" +
 	"\x0ecache_in_doubt\x18x \x01(\bR\fcacheInDoubt\"K\n" +
 	"\aJoiners\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x16\n" +
-	"\x06builds\x18\x02 \x03(\tR\x06builds\"P\n" +
+	"\x06builds\x18\x02 \x03(\tR\x06builds\"\xae\x01\n" +
 	"\bPrefetch\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
-	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\xc8\x01\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\x12.\n" +
+	"\askimmed\x18\x03 \x03(\v2\x14.quarry.v1.NamedNodeR\askimmed\x12,\n" +
+	"\x06sample\x18\x04 \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\"\xc8\x01\n" +
 	"\n" +
 	"LogExcerpt\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x04R\bquestion\x12*\n" +
@@ -2034,36 +2053,38 @@ var file_work_proto_depIdxs = []int32{
 	7,  // 15: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
 	11, // 16: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
 	18, // 17: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	11, // 18: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	10, // 19: quarry.v1.LogExcerpt.printing:type_name -> quarry.v1.PrintingRun
-	11, // 20: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	18, // 21: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	18, // 22: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	19, // 23: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	12, // 24: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	14, // 25: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	20, // 26: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	16, // 27: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	15, // 28: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	18, // 29: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	21, // 30: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	22, // 31: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	15, // 32: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	21, // 33: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	18, // 34: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	21, // 35: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
-	0,  // 36: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	21, // 37: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	11, // 38: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 39: quarry.v1.Dispatch.Seat:input_type -> quarry.v1.SeatRequest
-	23, // 40: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	2,  // 41: quarry.v1.Dispatch.Seat:output_type -> quarry.v1.BuilderSeat
-	23, // 42: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	41, // [41:43] is the sub-list for method output_type
-	39, // [39:41] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	18, // 18: quarry.v1.Prefetch.skimmed:type_name -> quarry.v1.NamedNode
+	18, // 19: quarry.v1.Prefetch.sample:type_name -> quarry.v1.NamedNode
+	11, // 20: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	10, // 21: quarry.v1.LogExcerpt.printing:type_name -> quarry.v1.PrintingRun
+	11, // 22: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	18, // 23: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	18, // 24: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	19, // 25: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	12, // 26: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	14, // 27: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	20, // 28: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	16, // 29: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	15, // 30: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	18, // 31: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	21, // 32: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	22, // 33: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	15, // 34: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	21, // 35: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	18, // 36: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	21, // 37: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
+	0,  // 38: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	21, // 39: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	11, // 40: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 41: quarry.v1.Dispatch.Seat:input_type -> quarry.v1.SeatRequest
+	23, // 42: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	2,  // 43: quarry.v1.Dispatch.Seat:output_type -> quarry.v1.BuilderSeat
+	23, // 44: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	43, // [43:45] is the sub-list for method output_type
+	41, // [41:43] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
