@@ -12,9 +12,10 @@ const rateSeconds = 10
 
 // A line is a time in which a pool always has steps waiting.
 type line struct {
-	since  time.Duration    // when it began
-	second int              // the latest of ended, counted from since
-	ended  [rateSeconds]int // the runs that have, in each of the last seconds
+	since  time.Duration      // when it began
+	second int                // the latest of ended, counted from since
+	ended  [rateSeconds]int   // the runs that have, in each of the last seconds
+	empty  message.ByPriority // when it was last seen so
 }
 
 func (l *line) advance(now time.Duration) {
@@ -43,15 +44,27 @@ func timeFor(p *pool, slots int, now time.Duration) time.Duration {
 	return min(now-p.Work.line.since, rateSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
 }
 
+// backlogFrom returns how long steps of a priority or above have stood in a pool's line, and will take.
+func backlogFrom(p *pool, priority wire.Priority, now time.Duration) (standing, drain time.Duration) {
+	steps, empty := p.Work.queued, &p.Work.line.empty[priority-wire.Batch]
+	if priority > wire.Batch {
+		steps = min(steps, p.Work.queue.Claims(priority))
+	}
+	if steps == 0 {
+		*empty = now
+	}
+	return now - max(p.Work.line.since, *empty), timeFor(p, steps, now)
+}
+
 // Lines describes the steps that wait for slots.
 func (in *inspector) Lines() message.Queues {
 	queues := message.Queues{Steps: in.waiting}
 	for _, p := range in.Fleet.Staffed {
 		line := message.Line{Slots: p.Slots}
 		if p.Work.queued > 0 {
-			line.Standing = in.now - p.Work.line.since
-			line.Drain, line.PerTurn = timeFor(p, p.Work.queued, in.now), timeFor(p, 1, in.now)
+			line.PerTurn = timeFor(p, 1, in.now)
 			for priority := wire.Batch; priority <= wire.Urgent; priority++ {
+				line.Standing[priority-wire.Batch], line.Drain[priority-wire.Batch] = backlogFrom(p, priority, in.now)
 				line.Turns[priority-wire.Batch] = timeFor(p, p.Work.queue.Unserved(priority), in.now)
 			}
 			for user := range p.Work.queue.Waiting() {

@@ -41,3 +41,21 @@ func TestNewcomersAreServedInTheOrderOfArrival(t *testing.T) {
 	}
 	f.wantStarted(names...)
 }
+
+func TestBatchStepsAreNoPartOfANormalBuildsBacklog(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submitAt(wire.Batch, "ci", series("ci", 100)...)
+	for range 19 {
+		f.pass(time.Second)
+		f.succeed(b)
+	}
+	f.Lines() // as at each tick
+	f.submit("small", "ada", series("ada", 2)...)
+	if own := f.Lines().Backlog("ada", wire.Normal); own.Builds != 1 || own.Standing != 0 || own.Drain != 2*time.Second {
+		t.Errorf("of two normal steps, at a step a second: %+v", own)
+	}
+	if all := f.Lines().Backlog("ci", wire.Batch); all.Standing != 19*time.Second || all.Drain != 82*time.Second {
+		t.Errorf("of 80 batch steps behind those: %+v", all)
+	}
+}

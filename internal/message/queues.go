@@ -15,13 +15,15 @@ type Queues struct {
 // A Line is the steps that wait for one pool. If there are none, only Slots is set.
 type Line struct {
 	Slots    int
-	Standing time.Duration // since it was last empty
-	Drain    time.Duration // how long all of it will take
+	Standing ByPriority    // since it was last empty
+	Drain    ByPriority    // how long all of it will take
 	PerTurn  time.Duration // until the next slot comes free
-	// Turns says how long a newcomer of each priority, from batch up, would wait for a slot.
-	Turns   [wire.Urgent - wire.Batch + 1]time.Duration
-	Waiting []Waiting // in no order
+	Turns    ByPriority    // how long a newcomer would wait for a slot
+	Waiting  []Waiting     // in no order
 }
+
+// ByPriority has a time for each priority, from batch up. Each leaves out the steps of lower ones.
+type ByPriority [wire.Urgent - wire.Batch + 1]time.Duration
 
 // Waiting counts the builds of one user and priority that have steps in line.
 type Waiting struct {
@@ -56,7 +58,7 @@ func (q Queues) Backlog(user string, priority wire.Priority) Backlog {
 			}
 		}
 		if builds > backlog.Builds {
-			backlog.Builds, backlog.Standing, backlog.Drain = builds, line.Standing, line.Drain
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, line.Standing[priority-wire.Batch], line.Drain[priority-wire.Batch]
 		}
 	}
 	return backlog

@@ -83,7 +83,8 @@ func ToReport(r *wire.CellReport) *Report {
 
 func fromLine(l Line) *wire.PoolLine {
 	return &wire.PoolLine{
-		Slots: int64(l.Slots), Standing: l.Standing.Microseconds(), Drain: l.Drain.Microseconds(),
+		Slots: int64(l.Slots), Standing: l.Standing[0].Microseconds(), Drain: l.Drain[0].Microseconds(),
+		Standings: each(l.Standing[:], time.Duration.Microseconds), Drains: each(l.Drain[:], time.Duration.Microseconds),
 		PerTurn: l.PerTurn.Microseconds(), Turns: each(l.Turns[:], time.Duration.Microseconds),
 		Waiting: each(l.Waiting, func(w Waiting) *wire.WaitingUser {
 			return &wire.WaitingUser{User: []byte(w.User), Priority: int32(w.Priority), Builds: int64(w.Builds)}
@@ -93,7 +94,7 @@ func fromLine(l Line) *wire.PoolLine {
 
 func toLine(l *wire.PoolLine) Line {
 	line := Line{
-		Slots: int(l.GetSlots()), Standing: wire.Micros(l.GetStanding()), Drain: wire.Micros(l.GetDrain()),
+		Slots: int(l.GetSlots()), Standing: byPriority(l.GetStandings(), l.GetStanding()), Drain: byPriority(l.GetDrains(), l.GetDrain()),
 		PerTurn: wire.Micros(l.GetPerTurn()),
 		Waiting: each(l.GetWaiting(), func(w *wire.WaitingUser) Waiting {
 			return Waiting{User: string(w.GetUser()), Priority: wire.Priority(w.GetPriority()), Builds: int(w.GetBuilds())}
@@ -101,6 +102,15 @@ func toLine(l *wire.PoolLine) Line {
 	}
 	copy(line.Turns[:], each(l.GetTurns(), wire.Micros))
 	return line
+}
+
+// byPriority takes one time for all priorities from a cell that gives no more.
+func byPriority(micros []int64, all int64) (times ByPriority) {
+	for i := range times {
+		times[i] = wire.Micros(all)
+	}
+	copy(times[:], each(micros, wire.Micros))
+	return times
 }
 
 func fromFarmReply(numbered Numbered[FarmReply]) *wire.FarmReply {

@@ -479,13 +479,16 @@ func (x *CellSummary) GetUnheard() []string {
 
 // Times are in microseconds.
 type PoolLine struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slots         int64                  `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
-	Standing      int64                  `protobuf:"varint,2,opt,name=standing,proto3" json:"standing,omitempty"`
-	Drain         int64                  `protobuf:"varint,3,opt,name=drain,proto3" json:"drain,omitempty"`
-	PerTurn       int64                  `protobuf:"varint,4,opt,name=per_turn,json=perTurn,proto3" json:"per_turn,omitempty"`
-	Turns         []int64                `protobuf:"varint,5,rep,packed,name=turns,proto3" json:"turns,omitempty"`
-	Waiting       []*WaitingUser         `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Slots    int64                  `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
+	Standing int64                  `protobuf:"varint,2,opt,name=standing,proto3" json:"standing,omitempty"`
+	Drain    int64                  `protobuf:"varint,3,opt,name=drain,proto3" json:"drain,omitempty"`
+	PerTurn  int64                  `protobuf:"varint,4,opt,name=per_turn,json=perTurn,proto3" json:"per_turn,omitempty"`
+	Turns    []int64                `protobuf:"varint,5,rep,packed,name=turns,proto3" json:"turns,omitempty"`
+	Waiting  []*WaitingUser         `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// These are by priority, as turns is. Protocol 10 has only those of batch, in standing and drain.
+	Standings     []int64 `protobuf:"varint,10,rep,packed,name=standings,proto3" json:"standings,omitempty"`
+	Drains        []int64 `protobuf:"varint,11,rep,packed,name=drains,proto3" json:"drains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +561,20 @@ func (x *PoolLine) GetTurns() []int64 {
 func (x *PoolLine) GetWaiting() []*WaitingUser {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *PoolLine) GetStandings() []int64 {
+	if x != nil {
+		return x.Standings
+	}
+	return nil
+}
+
+func (x *PoolLine) GetDrains() []int64 {
+	if x != nil {
+		return x.Drains
 	}
 	return nil
 }
@@ -2241,14 +2258,17 @@ const file_hosting_proto_rawDesc = "" +
 	" \x01(\x05R\x05peers\x12\x1d\n" +
 	"\n" +
 	"cache_down\x18\v \x01(\bR\tcacheDown\x12\x18\n" +
-	"\aunheard\x18\f \x03(\tR\aunheard\"\xb5\x01\n" +
+	"\aunheard\x18\f \x03(\tR\aunheard\"\xeb\x01\n" +
 	"\bPoolLine\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\x03R\x05slots\x12\x1a\n" +
 	"\bstanding\x18\x02 \x01(\x03R\bstanding\x12\x14\n" +
 	"\x05drain\x18\x03 \x01(\x03R\x05drain\x12\x19\n" +
 	"\bper_turn\x18\x04 \x01(\x03R\aperTurn\x12\x14\n" +
 	"\x05turns\x18\x05 \x03(\x03R\x05turns\x120\n" +
-	"\awaiting\x18\x06 \x03(\v2\x16.quarry.v1.WaitingUserR\awaiting\"U\n" +
+	"\awaiting\x18\x06 \x03(\v2\x16.quarry.v1.WaitingUserR\awaiting\x12\x1c\n" +
+	"\tstandings\x18\n" +
+	" \x03(\x03R\tstandings\x12\x16\n" +
+	"\x06drains\x18\v \x03(\x03R\x06drains\"U\n" +
 	"\vWaitingUser\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x11R\bpriority\x12\x16\n" +

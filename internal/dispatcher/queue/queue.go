@@ -134,6 +134,18 @@ func (q *Queue[S, B]) Unserved(priority wire.Priority) (users int) {
 	return users
 }
 
+// Claims returns how many claims are in line at a priority or above. Some may be spent, or be on one step.
+func (q *Queue[S, B]) Claims(priority wire.Priority) (claims int) {
+	for _, c := range q.from(priority) {
+		for _, u := range c.waiting {
+			for _, s := range u.waiting {
+				claims += s.claims
+			}
+		}
+	}
+	return claims
+}
+
 // Waiting returns the users that have steps in line, once for each of their priorities.
 func (q *Queue[S, B]) Waiting() iter.Seq[*User[S, B]] {
 	return func(yield func(*User[S, B]) bool) {
