@@ -33,14 +33,14 @@ func (as *assigner) assign(p *pool) {
 	var passedOver []*share
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
-	tooWide, behind := fleet.Size{Slots: math.MaxInt, Memory: math.MaxInt64}, as.pace.results.ledgerIsBehind()
+	tooWide := fleet.Size{Slots: math.MaxInt, Memory: math.MaxInt64}
 	thorough := p.Work.searched != as.now
 	p.Work.searched = as.now
 	guessed := len(p.Work.guesses.running) > 0
 	for len(p.Free) > 0 || p.Widest == 0 || guessed || hasIdleResort(p) ||
 		mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
 		s, t := p.Work.queue.Next()
-		if t == nil || (behind || !thorough || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
+		if t == nil || (!thorough || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
 			break
 		}
 		if p.Holds(t.need) {
@@ -51,11 +51,7 @@ func (as *assigner) assign(p *pool) {
 		}
 		u := as.pace.urgencyOf(t, s)
 		if p.Holds(t.need) && as.pace.mustWait(t, s, u) {
-			if s.PassOver(true); !behind {
-				p.Work.paced = append(p.Work.paced, s)
-			} else {
-				passedOver = append(passedOver, s)
-			}
+			holdBack(p, s)
 			continue
 		}
 		if !p.Holds(t.need) {

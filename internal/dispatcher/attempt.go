@@ -73,6 +73,8 @@ type attempt struct {
 	widespread bool          // the same step of another commit has been late beside it, on another builder
 	paced      *pace         // that held its step back, until its time shows whether that was right
 
+	charged int // the credit that its result takes, on the way into the ledger
+
 	// These follow a result whose receipts the ledger refuses.
 	refused      *content.Period // the oldest of the receipts that were last refused
 	firstRefused time.Duration   // when the first were

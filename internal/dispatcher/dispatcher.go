@@ -116,7 +116,7 @@ func New(config Config) *Dispatcher {
 func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.now += elapsed
 	d.placer.Tick(elapsed)
-	d.commits.tick(d.now)
+	d.credit.tick(d.now)
 	d.Fleet.Tick(elapsed)
 	everySecond := d.now/time.Second != (d.now-elapsed)/time.Second
 	d.releaseFetches()
@@ -150,15 +150,7 @@ func (d *Dispatcher) Flush() Effects {
 	}
 	if d.knowsTheFarm() {
 		d.Fleet.PublishImages()
-		for _, p := range d.Fleet.Staffed {
-			if len(p.Free) > 0 && p.Free[0].Shunned() { // another cell's sound builder is better
-				d.borrowSpare(p)
-			}
-			d.assign(p)
-			d.borrowSpare(p)
-			d.yieldAudits(p)
-			d.startGuessed(p)
-		}
+		d.handOut()
 	}
 	d.sendPrefetches()
 	d.deliverGuessed()
@@ -173,4 +165,23 @@ func (d *Dispatcher) Flush() Effects {
 	effects := d.effects
 	d.effects, d.toAnswer = Effects{}, d.toAnswer[:0]
 	return effects
+}
+
+func (d *Dispatcher) handOut() {
+	if d.credit.isSpent() {
+		return
+	}
+	for _, p := range d.Fleet.Staffed {
+		if d.credit.returned {
+			wakePaced(p)
+		}
+		if len(p.Free) > 0 && p.Free[0].Shunned() { // another cell's sound builder is better
+			d.borrowSpare(p)
+		}
+		d.assign(p)
+		d.borrowSpare(p)
+		d.yieldAudits(p)
+		d.startGuessed(p)
+	}
+	d.credit.returned = false
 }

@@ -153,7 +153,7 @@ func (sp *speculator) startGuessed(p *pool) {
 		if line == nil {
 			return
 		}
-		if _, waiting := p.Work.queue.Next(); waiting != nil || sp.pace.results.ledgerIsBehind() {
+		if _, waiting := p.Work.queue.Next(); waiting != nil || sp.pace.results.credit.short {
 			return
 		}
 		if float64(gs.started) >= guessesPerTick*(1+p.Work.speedup.extra) {

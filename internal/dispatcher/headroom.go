@@ -41,7 +41,7 @@ func (pc *pacer) hasHeadroom(p *pool) bool {
 	for _, b := range p.Members {
 		busy, cores = busy+b.Busy*float64(b.Cores), cores+float64(b.Cores)
 	}
-	return busy < busyProcessors*cores && pc.stores.recent <= slowStores*pc.stores.best && !pc.results.ledgerIsBehind()
+	return busy < busyProcessors*cores && pc.stores.recent <= slowStores*pc.stores.best && !pc.results.credit.short
 }
 
 // storeTimes follows how long steps take to store their outputs. That covers the cache's processors, disks and links.
@@ -52,30 +52,4 @@ func (s *storeTimes) add(took time.Duration) {
 	s.recent = cmp.Or(s.recent, took)
 	s.recent += (min(took, outlier*s.recent) - s.recent) / smoothing
 	s.best = min(cmp.Or(s.best+s.best/forgetting, s.recent), s.recent)
-}
-
-// Results enter the ledger in the order of their arrival. If steps ended faster than it records them, every
-// build would wait behind the largest. So it is behind, and steps wait for a lease instead, where shares are fair, while
-// more results are on their way than it has lately applied in commitTarget.
-const (
-	// It is dozens of commits, so the ledger never runs dry, and yet small beside the second that a build may lose.
-	commitTarget = 200 * time.Millisecond
-	// minPendingResults may always be on their way, so that an idle ledger is not taken for a slow one.
-	minPendingResults = 256
-)
-
-// A commitRate counts the results that the ledger applies.
-type commitRate struct {
-	since             time.Duration
-	current, previous int // in this period of commitTarget, and the one before
-}
-
-func (r *commitRate) tick(now time.Duration) {
-	if now-r.since >= commitTarget {
-		*r = commitRate{since: now, previous: r.current}
-	}
-}
-
-func (rc *recorder) ledgerIsBehind() bool {
-	return len(rc.proposals) > max(minPendingResults, rc.commits.current, rc.commits.previous)
 }

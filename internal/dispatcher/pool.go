@@ -39,7 +39,7 @@ type poolWork struct {
 
 	// These pace the steps that have slack.
 	speedup speedup
-	paced   []*share // passed over until the next tick, or until they have more steps
+	paced   []*share // passed over until the next tick, or until they have more steps or credit
 
 	// These keep priorities and fair shares.
 	batch       []*attempt             // all that could be preempted, oldest first, and some that no longer can
@@ -56,8 +56,9 @@ type poolWork struct {
 	overrunElsewhere time.Duration        // the largest in other cells
 
 	// These are for other cells.
-	offered  bool    // it had spare slots, when they were last told
-	turnover float64 // how fast its line moves, as in message.Offer
+	searchedOffers time.Duration // when borrowSpare last ran
+	offered        bool          // it had spare slots, when they were last told
+	turnover       float64       // how fast its line moves, as in message.Offer
 }
 
 // refusesPlatform reports whether a want is for one unknown platform too many.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -15,7 +17,7 @@ type recorder struct {
 	*board
 
 	proposals map[uint64]*attempt // whose results are on the way into the ledger, by their numbers
-	commits   commitRate
+	credit    credit
 }
 
 // resultOf leaves the time of recording for the proposer to stamp.
@@ -39,7 +41,7 @@ func (rc *recorder) resultOf(a *attempt, success *wire.Success) *wire.StepSuccee
 
 func (rc *recorder) proposeResult(a *attempt, result *wire.StepSucceeded) {
 	proposal := rc.nextSerial()
-	a.proposed, rc.proposals[proposal] = true, a
+	a.proposed, a.charged, rc.proposals[proposal] = true, rc.credit.take(proto.Size(result)), a
 	rc.propose(&wire.Fact{Proposal: proposal, Kind: &wire.Fact_StepSucceeded{StepSucceeded: result}})
 }
 
@@ -57,7 +59,7 @@ func (rc *recorder) Applied(fact *wire.Fact, entry *step.Entry) {
 		return
 	}
 	delete(rc.proposals, fact.GetProposal())
-	rc.commits.current++
+	rc.credit.giveBack(a.charged)
 	if rc.recordForJoiners(a, fact, entry) {
 		return
 	}

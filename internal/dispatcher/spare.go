@@ -81,14 +81,15 @@ func (p *peer) offerFor(t *task, priority wire.Priority) *message.Offer {
 // lenderWithRoom returns the cell that offers t the most, or nil. One on whose builders t has been tried comes last,
 // and only if those of this cell are no better.
 func (ep *epoch) lenderWithRoom(t *task, priority wire.Priority) (best *peer) {
-	var bestRank []int
+	var bestRank [2]int
 	for _, p := range ep.peers {
 		offer := p.offerFor(t, priority)
 		if offer == nil || t.holdersIn(p) == 0 {
 			continue
 		}
 		untried := t.isUntroubled() || ep.untriedIn(t, p) > 0
-		if rank := []int{count(untried), offer.Spare}; slices.Compare(rank, bestRank) > 0 && (untried || !t.hasUntried()) {
+		rank := [2]int{count(untried), offer.Spare}
+		if (best == nil || slices.Compare(rank[:], bestRank[:]) > 0) && (untried || !t.hasUntried()) {
 			best, bestRank = p, rank
 		}
 	}
@@ -103,6 +104,9 @@ func (ep *epoch) hasOffer(p *pool) bool {
 		})
 	})
 }
+
+// fewPassedOver bounds the search for a build whose next step some offer fits, but for the first in each tick.
+const fewPassedOver = 4
 
 // borrowSpare gives the slots that other cells offer to the steps that wait for p, in their turns.
 func (d *Dispatcher) borrowSpare(p *pool) {
@@ -121,15 +125,25 @@ func (d *Dispatcher) borrowSpare(p *pool) {
 		}
 	}
 	var served, passedOver []*share
-	for len(passedOver) < maxPassedOver && d.hasOffer(p) {
+	most := fewPassedOver
+	if p.Work.searchedOffers != d.now {
+		most, p.Work.searchedOffers = maxPassedOver, d.now
+	}
+	for len(passedOver) < most && d.hasOffer(p) {
 		s, t := p.Work.queue.Next()
 		if t == nil {
 			break
 		}
-		u, lender := d.urgencyOf(t, s), d.lenderForSpare(t, s.Priority())
-		if lender == nil || d.mustWait(t, s, u) {
+		d.describe(t)
+		lender := d.lenderForSpare(t, s.Priority())
+		if lender == nil {
 			s.PassOver(true)
 			passedOver = append(passedOver, s)
+			continue
+		}
+		u := d.urgencyOf(t, s)
+		if d.mustWait(t, s, u) {
+			holdBack(p, s)
 			continue
 		}
 		s.Serve()

@@ -125,10 +125,16 @@ func (t *task) pacemaker(s *share) *build {
 
 // mustWait reports whether t should wait although a slot is free.
 func (pc *pacer) mustWait(t *task, s *share, u urgency) bool {
-	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now || pc.lingers(t, s)
+	return u.bulky && pc.results.credit.short || u.slack > 0 && t.pacemaker(s).pace.next > pc.now || pc.lingers(t, s)
 }
 
-// wakePaced comes at each tick. No time passes between those, so a build that had to wait need not be asked again.
+// holdBack takes a build that must wait out of turn. No time passes between ticks, so it need not be asked again.
+func holdBack(p *pool, s *share) {
+	s.PassOver(true)
+	p.Work.paced = append(p.Work.paced, s)
+}
+
+// wakePaced comes at each tick, and when credit has returned.
 func wakePaced(p *pool) {
 	for _, s := range p.Work.paced {
 		s.PassOver(false)

@@ -241,14 +241,15 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 		return wait
 	}
 	switch u := in.pace.urgencyOf(t, share); {
-	case len(p.Free) == 0 || !in.pace.mustWait(t, share, u):
+	case len(p.Free) == 0:
+	case in.pace.results.credit.isSpent() || u.bulky && in.pace.results.credit.short:
+		return t.wait(wire.WaitPaced, "the schedulers are behind in recording results")
+	case !in.pace.mustWait(t, share, u):
 	case in.pace.lingers(t, share):
 		return t.wait(wire.WaitPaced, "the last free slots are kept for the next steps of other builds")
-	case u.slack > 0:
+	default:
 		return t.wait(wire.WaitPaced, "it can wait %s without holding up the build, whose steps start evenly to spare others",
 			u.slack.Round(time.Second/10))
-	default:
-		return t.wait(wire.WaitPaced, "the schedulers are behind in recording results")
 	}
 	place := share.Place()
 	var where string
