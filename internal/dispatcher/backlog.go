@@ -33,15 +33,19 @@ func (l *line) noteEnded(now time.Duration) {
 
 // timeFor returns how long so many slots take to come free, or 0 if too few have lately to tell.
 func timeFor(p *pool, slots int, now time.Duration) time.Duration {
-	p.Work.line.advance(now)
+	return p.Work.line.timeFor(slots, p.Slots, now)
+}
+
+func (l *line) timeFor(slots, poolSlots int, now time.Duration) time.Duration {
+	l.advance(now)
 	ended := 0
-	for _, count := range p.Work.line.ended {
+	for _, count := range l.ended {
 		ended += count
 	}
-	if ended <= p.Slots/4 {
+	if ended <= poolSlots/4 {
 		return 0
 	}
-	return min(now-p.Work.line.since, rateSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
+	return min(now-l.since, rateSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
 }
 
 // backlogFrom returns how long steps of a priority or above have stood in a pool's line, and will take.
@@ -67,6 +71,7 @@ func (in *inspector) Lines() message.Queues {
 				line.Standing[priority-wire.Batch], line.Drain[priority-wire.Batch] = backlogFrom(p, priority, in.now)
 				line.Turns[priority-wire.Batch] = timeFor(p, p.Work.queue.Unserved(priority), in.now)
 			}
+			line.Behind = message.ByPriority{in.behind(p, wire.Batch), in.behind(p, wire.Normal), 0}
 			for user := range p.Work.queue.Waiting() {
 				waiting := message.Waiting{User: user.Name, Priority: user.Priority, Builds: user.BuildsWaiting()}
 				line.Waiting = append(line.Waiting, waiting)

@@ -29,3 +29,35 @@ func TestStepsWaitForALeaseWhileTheLedgerIsBehind(t *testing.T) {
 		t.Errorf("once the ledger caught up, %q started", f.started[pending:])
 	}
 }
+
+func TestNoBuildGetsALeaseWithoutCreditForItsResult(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 100)
+	for i := range 200 { // none is bulky
+		f.submit(fmt.Sprint(i), "ada", series(fmt.Sprint(i, "-"), 50)...)
+	}
+	for len(b.running) > 0 {
+		f.send(b, success(f.take(b), "x"))
+	}
+	if pending := len(f.results); pending < 8192 || pending > 8192+100 {
+		t.Fatalf("%d results wait for a ledger that applies none", pending)
+	}
+	if f.commit(); len(b.running) != 100 {
+		t.Errorf("once the ledger caught up, %d steps started", len(b.running))
+	}
+}
+
+func TestLargeResultsTakeCreditByTheirSize(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("large", "ada", series("", 10)...)
+	name := make([]byte, 12<<20)
+	for len(b.running) > 0 {
+		report := success(f.take(b), "x")
+		report.GetSuccess().GetOutputs()[0].Name = name
+		f.send(b, report)
+	}
+	if len(f.results) != 4 {
+		t.Errorf("%d results of 12 MiB wait for a ledger that applies none", len(f.results))
+	}
+}

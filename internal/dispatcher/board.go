@@ -241,7 +241,15 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 }
 
 func (t *task) countWaiter(b *build, change int) {
-	t.needed, t.aboveBatch = t.needed+change, t.aboveBatch+change*count(b.priority > wire.Batch)
+	switch t.needed += change; {
+	case b.priority == wire.Batch:
+	case min(t.aboveBatch, t.aboveBatch+change) > 0:
+		t.aboveBatch += change
+	default:
+		t.countDemand(-1)
+		t.aboveBatch += change
+		t.countDemand(1)
+	}
 }
 
 // setState keeps the counts that depend on a task's state.

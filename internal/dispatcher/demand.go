@@ -11,7 +11,7 @@ const maxUnknownListed, maxListedName = 32, 200
 
 type demand = message.Demand
 
-// countDemand takes t out of its pool's demand before its state, pool or need changes, and adds it afterwards.
+// countDemand takes t out of its pool's demand before its state, pool, need or priority changes, and adds it afterwards.
 func (t *task) countDemand(sign int) {
 	switch {
 	case t.lent: // its home cell counts it
@@ -19,6 +19,7 @@ func (t *task) countDemand(sign int) {
 		t.pool.Work.stranded.Add(sign, t.need.Slots, t.need.Memory)
 	case t.state.waiting():
 		t.pool.Work.demand.Add(sign, t.need.Slots, t.need.Memory)
+		t.pool.Work.aboveBatch += sign * count(t.aboveBatch > 0)
 	}
 }
 

@@ -129,6 +129,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.failParked(p)
 		d.startAudits(p)
 		d.adjustSpeedup(p)
+		d.noteFullness(p)
 		if wakePaced(p); everySecond {
 			d.relieveStarved(p)
 		}

@@ -102,3 +102,18 @@ func BenchmarkOnAFullFarm(b *testing.B) {
 		f.Flush()
 	}
 }
+
+// BenchmarkBesideOffers times a turn of the loop while another cell offers slots, and 500 builds are short of credit.
+func BenchmarkBesideOffers(b *testing.B) {
+	r := newRegion(b, 0, []int{300}, []int{300})
+	home := r.cells[0]
+	r.cut(home.ledger)
+	r.runTime = tick
+	for i := range 500 {
+		r.submit(home, fmt.Sprint(i), fmt.Sprint(i), wire.Normal, series(fmt.Sprint(i, "-"), 100)...)
+	}
+	r.pass(2 * time.Second)
+	for b.Loop() {
+		home.Flush()
+	}
+}

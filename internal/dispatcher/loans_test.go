@@ -22,7 +22,7 @@ import (
 // A region is several cells, whose builders have the real table of leases. Each stream keeps its order, and has its
 // own delays.
 type region struct {
-	t       *testing.T
+	t       testing.TB
 	random  *rand.Rand
 	now     time.Duration
 	serial  uint64 // numbers epochs and connections
@@ -87,7 +87,7 @@ type pipe struct{ queue []func() }
 func (p *pipe) send(deliver func()) { p.queue = append(p.queue, deliver) }
 
 // newRegion takes the slots of each cell's builders.
-func newRegion(t *testing.T, seed uint64, slots ...[]int) *region {
+func newRegion(t testing.TB, seed uint64, slots ...[]int) *region {
 	r := &region{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), between: map[[2]int]*pipe{}, trace: map[step.ID]*step.Entry{},
 		runTime: 2 * time.Second, starts: map[string]int{},

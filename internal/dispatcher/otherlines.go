@@ -26,6 +26,7 @@ const (
 
 func (ep *epoch) noteEnded(p *pool) {
 	p.Work.line.noteEnded(ep.now)
+	p.Work.full.noteEnded(ep.now)
 	p.Work.turnover += turnoverOfRun
 }
 

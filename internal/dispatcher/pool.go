@@ -28,7 +28,9 @@ type poolWork struct {
 	queued           int    // the tasks in that
 	grown            bool   // queued has risen since wakeContested last acted
 	demand, stranded demand // of the steps that wait, and of those that are parked
+	aboveBatch       int    // the steps of demand that a higher priority needs
 	line             line
+	full             fullness
 	searched         time.Duration // when assign last ran
 	parked           []*task       // oldest first; some may have moved on
 	delays           delays        // since it last had none parked

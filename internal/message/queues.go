@@ -19,7 +19,10 @@ type Line struct {
 	Drain    ByPriority    // how long all of it will take
 	PerTurn  time.Duration // until the next slot comes free
 	Turns    ByPriority    // how long a newcomer would wait for a slot
-	Waiting  []Waiting     // in no order
+	// Behind says how long the builders need for the steps of many users, beyond those of any one build. It is at most the
+	// time for which their slots or processors have been full, and is always 0 for urgent.
+	Behind  ByPriority
+	Waiting []Waiting // in no order
 }
 
 // ByPriority has a time for each priority, from batch up. Each leaves out the steps of lower ones.
@@ -37,6 +40,7 @@ type Backlog struct {
 	Steps   int           // in all pools
 	Turn    time.Duration // until a newcomer gets a slot, in the largest pool
 	PerTurn time.Duration // for each user that it waits for
+	Behind  time.Duration // see Line; the mean of all pools, by their slots
 
 	// Of the pool in which a user has most builds waiting:
 	Builds   int           // of that user, with steps in line
@@ -46,7 +50,7 @@ type Backlog struct {
 
 // Backlog returns that for a build of a user. Builds of lower priorities are not in its way.
 func (q Queues) Backlog(user string, priority wire.Priority) Backlog {
-	backlog, mostSlots := Backlog{Steps: q.Steps}, -1
+	backlog, mostSlots := Backlog{Steps: q.Steps, Behind: q.behind(priority)}, -1
 	for _, line := range q.Lines {
 		if line.Slots > mostSlots {
 			mostSlots, backlog.Turn, backlog.PerTurn = line.Slots, line.Turns[priority-wire.Batch], line.PerTurn
@@ -62,4 +66,12 @@ func (q Queues) Backlog(user string, priority wire.Priority) Backlog {
 		}
 	}
 	return backlog
+}
+
+func (q Queues) behind(priority wire.Priority) time.Duration {
+	var sum, slots float64
+	for _, line := range q.Lines {
+		sum, slots = sum+float64(line.Slots)*float64(line.Behind[priority-wire.Batch]), slots+float64(line.Slots)
+	}
+	return time.Duration(sum / max(slots, 1))
 }

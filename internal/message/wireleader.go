@@ -86,6 +86,7 @@ func fromLine(l Line) *wire.PoolLine {
 		Slots: int64(l.Slots), Standing: l.Standing[0].Microseconds(), Drain: l.Drain[0].Microseconds(),
 		Standings: each(l.Standing[:], time.Duration.Microseconds), Drains: each(l.Drain[:], time.Duration.Microseconds),
 		PerTurn: l.PerTurn.Microseconds(), Turns: each(l.Turns[:], time.Duration.Microseconds),
+		Behind: each(l.Behind[:], time.Duration.Microseconds),
 		Waiting: each(l.Waiting, func(w Waiting) *wire.WaitingUser {
 			return &wire.WaitingUser{User: []byte(w.User), Priority: int32(w.Priority), Builds: int64(w.Builds)}
 		}),
@@ -101,6 +102,7 @@ func toLine(l *wire.PoolLine) Line {
 		}),
 	}
 	copy(line.Turns[:], each(l.GetTurns(), wire.Micros))
+	copy(line.Behind[:], each(l.GetBehind(), wire.Micros))
 	return line
 }
 

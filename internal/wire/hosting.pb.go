@@ -489,6 +489,7 @@ type PoolLine struct {
 	// These are by priority, as turns is. Protocol 10 has only those of batch, in standing and drain.
 	Standings     []int64 `protobuf:"varint,10,rep,packed,name=standings,proto3" json:"standings,omitempty"`
 	Drains        []int64 `protobuf:"varint,11,rep,packed,name=drains,proto3" json:"drains,omitempty"`
+	Behind        []int64 `protobuf:"varint,20,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +576,13 @@ func (x *PoolLine) GetStandings() []int64 {
 func (x *PoolLine) GetDrains() []int64 {
 	if x != nil {
 		return x.Drains
+	}
+	return nil
+}
+
+func (x *PoolLine) GetBehind() []int64 {
+	if x != nil {
+		return x.Behind
 	}
 	return nil
 }
@@ -2258,7 +2266,7 @@ const file_hosting_proto_rawDesc = "" +
 	" \x01(\x05R\x05peers\x12\x1d\n" +
 	"\n" +
 	"cache_down\x18\v \x01(\bR\tcacheDown\x12\x18\n" +
-	"\aunheard\x18\f \x03(\tR\aunheard\"\xeb\x01\n" +
+	"\aunheard\x18\f \x03(\tR\aunheard\"\x83\x02\n" +
 	"\bPoolLine\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\x03R\x05slots\x12\x1a\n" +
 	"\bstanding\x18\x02 \x01(\x03R\bstanding\x12\x14\n" +
@@ -2268,7 +2276,8 @@ const file_hosting_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x03(\v2\x16.quarry.v1.WaitingUserR\awaiting\x12\x1c\n" +
 	"\tstandings\x18\n" +
 	" \x03(\x03R\tstandings\x12\x16\n" +
-	"\x06drains\x18\v \x03(\x03R\x06drains\"U\n" +
+	"\x06drains\x18\v \x03(\x03R\x06drains\x12\x16\n" +
+	"\x06behind\x18\x14 \x03(\x03R\x06behind\"U\n" +
 	"\vWaitingUser\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x11R\bpriority\x12\x16\n" +
