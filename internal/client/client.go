@@ -200,6 +200,7 @@ func unlessStalled[Message any](ctx context.Context, abort context.CancelFunc, r
 	if close(received); !watchdog.Stop() && <-stalled {
 		return nil, ErrStalled
 	}
+	rpc.LeaveLine(ctx) // only now, or the watchdog could find the call neither in line nor answered
 	return message, err
 }
 

@@ -26,7 +26,14 @@ func ExpectLine(ctx context.Context) context.Context {
 	return context.WithValue(ctx, lineKey{}, new(atomic.Bool))
 }
 
-// InLine reports whether the server has announced a line, and no message has come since.
+// LeaveLine notes that the caller has taken a message, which ends its wait in line.
+func LeaveLine(ctx context.Context) {
+	if inLine, expected := ctx.Value(lineKey{}).(*atomic.Bool); expected {
+		inLine.Store(false)
+	}
+}
+
+// InLine reports whether the server has announced a line, which the caller has not left.
 func InLine(ctx context.Context) bool {
 	inLine, _ := ctx.Value(lineKey{}).(*atomic.Bool)
 	return inLine != nil && inLine.Load()
@@ -43,13 +50,7 @@ func (lineWatcher) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Cont
 
 func (lineWatcher) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	inLine, expected := ctx.Value(lineKey{}).(*atomic.Bool)
-	if !expected {
-		return
-	}
-	switch event := event.(type) {
-	case *stats.InHeader:
-		inLine.Store(len(event.Header[lineHeader]) > 0)
-	case *stats.InPayload:
-		inLine.Store(false)
+	if header, isHeader := event.(*stats.InHeader); expected && isHeader {
+		inLine.Store(len(header.Header[lineHeader]) > 0)
 	}
 }

@@ -29,3 +29,5 @@
 | [A script took an old `ready` for the new one](../stale-ready-line.md) | It must remove the old log first. |
 | [Three tests of stalls failed on a busy machine](../tests-of-stalls-under-load.md) | the tests were wrong |
 | [The chaos tool asked too late about a superseded build](../superseded-build-forgotten.md) | fixed |
+| [A call was given up at the instant of its answer](../answer-at-the-watchdogs-look.md) | The caller leaves the line itself. |
+| [A cache node passed over the probe that recorded it](../probe-before-the-first-plan.md) | It plans before it serves. |
