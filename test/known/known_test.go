@@ -87,5 +87,7 @@ func show(t *testing.T, script string) {
 		t.Skipf("%s", output)
 	} else if err != nil {
 		t.Fatalf("%v: %s", err, output)
+	} else if strings.Contains(string(text), "\n# wins a race only by chance\n") {
+		t.Skipf("it lost its race %d times, which does not prove that the bug is gone", tries)
 	}
 }

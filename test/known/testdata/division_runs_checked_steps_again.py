@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # known-bug division-repeats-checks runs for --check
+# wins a race only by chance
 # 1. A build of 96 steps, which take 2 to 8 s, is built, and then built again with `--check`. No node fails.
 # 2. Each time, an admin meanwhile changes the number of cells between 32 and 64, one order after another.
 # Right: `--check` runs each step once more, and `cluster cells` "starts no step again", as in the first build.
