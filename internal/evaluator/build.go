@@ -144,6 +144,9 @@ type Build struct {
 	// RanElsewhere, if set, hears of the hits that other builds have run since this one's acceptance. It may hear of
 	// one twice or never: only Result.Ran is exact. It must not keep the slice.
 	RanElsewhere func([]step.Ran)
+	// MayOpen, if set, says whether the build may have recipes of so many steps and outputs in all. After a no, the
+	// World is Full until it would say yes.
+	MayOpen func(steps int) bool
 
 	request Request
 	memo    *Memo
@@ -169,6 +172,7 @@ func NewBuild(request Request, memo *Memo, world World) *Build {
 	config, retention := request.Config(world), memo.retentionOf(&request)
 	config.AuditShare, config.Policy, config.RunsSteps = request.AuditShare, policy{b}, true
 	config.Outlines, config.RetainedFor, config.AllStamped = memo.Matches, retention.Period, retention.AllStamped
+	config.MayOpen = func(steps int) bool { return b.MayOpen == nil || b.MayOpen(steps) }
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)
 	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)

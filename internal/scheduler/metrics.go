@@ -142,7 +142,7 @@ func (s *scheduler) Unready() string {
 	if !s.ledger.Synced() {
 		return "it has not caught up with a leader"
 	}
-	if _, memory := s.shard.Usage(); memory >= 1 {
+	if s.shard.Usage().Memory >= 1 {
 		return "its builds fill the memory that it has for evaluation"
 	}
 	if t, _ := s.standing(); t != nil {
@@ -157,9 +157,11 @@ func (s *scheduler) Unready() string {
 
 // Report implements monitor.Subject. Only the leader describes the cluster.
 func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
-	evaluated, memory := s.shard.Usage()
-	scrape.Gauge("quarry_share_builds", "Unfinished builds that this scheduler evaluates.", float64(evaluated))
-	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free. Near 1 on all, add a scheduler.", memory)
+	usage := s.shard.Usage()
+	scrape.Gauge("quarry_share_builds", "Unfinished builds that this scheduler evaluates.", float64(usage.Builds))
+	scrape.Gauge("quarry_share_builds_in_line", "Those of them that wait for room on it.", float64(usage.InLine))
+	scrape.Counter("quarry_share_evictions_total", "Evaluations that it has dropped for lack of memory, to repeat them later.", float64(usage.Evictions))
+	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free. Near 1 on all, add a scheduler.", usage.Memory)
 	snapshot, err := s.Snapshot(ctx, nil)
 	scrape.Flag("quarry_leader", "Whether this scheduler leads, and its loop answers.", err == nil)
 	if err != nil {

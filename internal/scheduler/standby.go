@@ -56,7 +56,7 @@ func (s *scheduler) rehearse(ctx context.Context) {
 			return
 		}
 		records := s.finished.take()
-		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 || s.keepsToCells() || s.leadsBusily(ctx) {
+		if s.shard.Usage().Builds > 0 || len(records) == 0 || s.keepsToCells() || s.leadsBusily(ctx) {
 			continue
 		}
 		if sleep(ctx, s.rehearseOne(ctx, records[len(records)-1])) != nil {

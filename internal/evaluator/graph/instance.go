@@ -97,7 +97,7 @@ func (r *recipes) open(w waiter, value content.Node, by hop) *instance {
 		return in
 	}
 	first := r.working.Page(value)
-	if first == nil {
+	if first == nil || !r.MayOpen(value, first.Root) {
 		r.stalls.stall(w, value)
 		return nil
 	}
@@ -122,6 +122,12 @@ func (r *recipes) open(w waiter, value content.Node, by hop) *instance {
 	r.instances[value.Digest], r.opened = in, append(r.opened, in)
 	r.noteHop(by, in)
 	return in
+}
+
+// MayOpen reports whether a recipe is open, or may be opened now.
+func (r *recipes) MayOpen(blob content.Node, root *recipe.Root) bool {
+	may := r.config.MayOpen
+	return may == nil || r.instances[blob.Digest] != nil || may(r.limits.steps+root.Steps+len(root.Outputs))
 }
 
 // hold returns a page, and keeps it at hand until the graph rests. It returns nil if the page has to be fetched.

@@ -38,7 +38,7 @@ func New(g *graph.Graph, fetches *Claims, world World) *Loader {
 	return &Loader{WorkingSet: g.WorkingSet(), graph: g, fetches: fetches, world: world}
 }
 
-// Whole is Blobs that also loads all pages of the recipes, in a second round trip.
+// Whole is Blobs that also loads all pages of the recipes that may be opened, in a second round trip.
 func (l *Loader) Whole(ctx context.Context, blobs []content.Node) error {
 	first := l.Blobs(ctx, blobs)
 	if err := IgnoreMissing(first); err != nil {
@@ -51,7 +51,7 @@ func (l *Loader) Whole(ctx context.Context, blobs []content.Node) error {
 		if blob.Kind != content.KindRecipe {
 			continue
 		}
-		if page := l.Page(blob); page != nil {
+		if page := l.Page(blob); page != nil && l.graph.Recipes.MayOpen(blob, page.Root) {
 			for _, ref := range page.Root.Pages {
 				if blob := (content.Node{Ref: ref.Ref, Kind: graph.KindPage}); !l.Pin(blob) {
 					pages, l.firstNames[ref.Digest] = append(pages, blob), ref.FirstName

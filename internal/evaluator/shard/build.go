@@ -12,6 +12,9 @@ import (
 // That is a second, which no ordinary call of the cache takes.
 const stallTicks = 10
 
+// knowsBehindOthers is the first protocol that has that Activity.
+const knowsBehindOthers = 11
+
 // A build is what outlasts both its evaluations and the streams.
 type build struct {
 	handle  Handle // its name in Orders and Reports
@@ -39,6 +42,7 @@ type build struct {
 	generators map[step.ID]*guess // those with speculate that it has wanted
 	guesses    []*build           // that are evaluated for it; maxGuesses at most
 
+	turn
 	eviction
 	outbox
 }
@@ -46,35 +50,37 @@ type build struct {
 // open counts the wants that have no answer.
 func (b *build) open() int { return b.wants.count + b.members }
 
-func (b *build) activity() Activity {
+func (s *Shard) activity(b *build) Activity {
 	switch {
+	case b.inLine:
+		return s.awaited(b.share)
 	case b.evaluation != nil:
 		return Activity(b.evaluation.activity.Load())
 	case b.ending != nil:
 		return Finished
 	case b.evicted && !b.answered:
 		return Resting
-	case b.evicted || b.revived:
-		return AwaitingMemory
+	case b.evicted:
+		return BehindOthers
 	}
 	return AwaitingLedger
 }
 
 // sample takes a look for one tick, and reports whether the build is stalled.
-func (b *build) sample() bool {
-	if b.waited++; b.activity() < AwaitingLedger || b.evicted {
+func (s *Shard) sample(b *build) bool {
+	if b.waited++; s.activity(b) < AwaitingLedger || b.evicted || b.inLine {
 		b.waited = 0
 	}
 	return b.waited >= stallTicks
 }
 
-func (b *build) status() Status {
+func (s *Shard) status(b *build) Status {
 	status := b.latest
-	status.Activity, status.Stalled = b.activity(), b.waited >= stallTicks
-	if b.hasUnsent() {
+	status.Activity, status.Stalled = s.activity(b), b.waited >= stallTicks
+	if b.hasUnsent() || b.inLine {
 		status.Rested = false
 	}
-	if b.blocked && b.account.bytes == 0 {
+	if b.blocked && b.account.bytes == 0 || status.Activity == BehindOthers && s.config.Ledger.Protocol() < knowsBehindOthers {
 		status.Activity = AwaitingMemory
 	}
 	return status
@@ -92,7 +98,8 @@ func (s *Shard) start(b *build) {
 // detach parts a build from its evaluation, and frees all that was charged to that.
 func (s *Shard) detach(b *build) {
 	e := b.evaluation
-	s.memory.charge(e, 0)
+	s.charge(e, 0)
+	s.line.vacate(b)
 	s.setBusy(e, false)
 	b.evaluation, e.news = nil, evaluator.News{}
 }
@@ -112,6 +119,7 @@ func (s *Shard) drop(b *build) {
 		s.endMembers(b, w, w.open)
 	}
 	s.memory.wants -= b.wants.bytes()
+	s.line.remove(b)
 	b.dropped, b.wants, b.outbox = true, wantSet{}, outbox{}
 	delete(s.builds, b.handle)
 }
@@ -176,6 +184,9 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		s.noteChanged(b)
 	}
 	if e != nil { // also without news: it may wait for room
+		if e.resting {
+			s.line.noteProgress(b)
+		}
 		s.wake(e)
 	} else if b.answered = b.evicted; b.evicted && (b.open() == 0 || anyFailed) {
 		s.revive(b)

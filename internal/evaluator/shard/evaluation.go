@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,12 +91,14 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	if s.detach(b); b.guess != nil {
 		s.endGuess(b)
 	} else if errors.Is(err, errNoRoom) || errors.Is(err, state.ErrUnreliable) {
+		s.evictions += uint64(count(errors.Is(err, errNoRoom)))
 		s.revive(b)
 	} else {
+		s.line.leave(b)
 		b.ending, b.latest.Progress, b.latest.Rested = ending, result.Progress, ending.Result != nil
 		s.noteChanged(b)
 	}
-	s.startRevived()
+	s.advance()
 }
 
 func (s *Shard) noteEvaluating(e *Evaluation) { e.build.latest.Evaluating += s.host.Now().Sub(e.woken) }
@@ -127,6 +130,9 @@ func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress, stated bool
 		b.latest.Rested = true
 		s.noteChanged(b)
 	}
+	if stated {
+		s.noteWalked(e)
+	}
 	news, e.news = e.news, news
 	if len(news.Answers)+len(news.Members) > 0 || news.Images != nil || !stated && !s.isFull(b) {
 		s.wake(e)
@@ -137,13 +143,19 @@ func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress, stated bool
 		e.resting = true
 		e.doing(Resting)
 		s.setBusy(e, false)
-		if e.reserved > 0 {
-			e.reserved = 0
-			s.memory.charge(e, e.asked)
-		}
-		s.startRevived()
+		s.noteWalked(e)
 	}
+	s.advance()
 	return news, false
+}
+
+// noteWalked says that an evaluation has gone as far as it can for now.
+func (s *Shard) noteWalked(e *Evaluation) {
+	if b := e.build; b.walking {
+		b.walking, e.reserved = false, 0
+		s.charge(e, e.asked)
+		s.settle(b)
+	}
 }
 
 func (e *Evaluation) doing(activity Activity) { e.activity.Store(uint32(activity)) }
@@ -334,7 +346,12 @@ func (w *world) Occupy(_ context.Context, bytes int64) error {
 
 func (w *world) Compute(ctx context.Context, work func()) error {
 	w.e.doing(AwaitingProcessor)
+	queued := &w.e.shard.line.queued
+	queued.Add(1)
+	dequeue := sync.OnceFunc(func() { queued.Add(-1) })
+	defer dequeue()
 	return w.Runtime.Compute(ctx, func() {
+		dequeue()
 		w.e.doing(Evaluating)
 		work()
 	})

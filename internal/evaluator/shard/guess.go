@@ -39,7 +39,7 @@ func (e *Evaluation) evaluate(ctx context.Context, w *world) (result evaluator.R
 	g, request := e.build.guess, e.request
 	if g == nil {
 		build := evaluator.NewBuild(request, e.memo, w)
-		build.Speculate, build.RanElsewhere = e.speculate, e.noteRanElsewhere
+		build.Speculate, build.RanElsewhere, build.MayOpen = e.speculate, e.noteRanElsewhere, e.mayOpen
 		return build.Run(ctx)
 	}
 	request.Target, request.KeepGoing, request.AuditShare, request.OutputRoutes = nil, true, 0, g.Routes()
@@ -62,7 +62,7 @@ func (e *Evaluation) speculate(generator *step.Task, asked []recipe.Reference) {
 	g := &guess{Occasion: speculate.Occasion{Generator: generator}, of: b}
 	b.generators[generator.ID] = g
 	earlier := s.history.Before(generator)
-	if len(earlier) == 0 || len(b.guesses) == maxGuesses || s.session == nil || b.session != s.session {
+	if len(earlier) == 0 || len(b.guesses) == maxGuesses || s.line.standing > 0 || s.session == nil || b.session != s.session {
 		return
 	}
 	g.Asked, g.Earlier = asked, earlier
@@ -94,7 +94,7 @@ func (s *Shard) mayGuess(b *build, wants []step.Want) bool {
 
 func (s *Shard) tickGuess(b *build) {
 	g := b.guess
-	if g.answered && g.of.activity() == Resting && !g.of.hasUnsent() {
+	if g.answered && s.activity(g.of) == Resting && !g.of.hasUnsent() && !g.of.inLine {
 		g.rested++
 	}
 	if g.rested >= handOverTicks || s.pressure() > roomForGuesses {

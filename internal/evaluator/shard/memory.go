@@ -1,15 +1,17 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// Nobody waits for memory while holding any. An evaluation can be derived again, so when the budget is
-// full one is evicted: first those that rest, the youngest first, and then the one that asks. Its wants stay
-// with the leader, and it starts again once they are answered, or sooner if there is room.
+// The line keeps the budget from filling, unless builds are dormant, or grow by more than it has kept back. Then an
+// evaluation is evicted, since it can be derived again: first those that are dormant, then those that rest, the
+// youngest first, and then the one that asks. Its wants stay in the cells, and it joins the line once they are
+// answered, or sooner if there is room.
 //
 // Evaluations that hold little are never evicted, so large builds cannot stop small ones. Nor is the
 // oldest of those that are awake, so all end.
@@ -26,25 +28,25 @@ type memory struct {
 	steps     step.Table[*heldStep]      // the identities of those tasks
 	serial    uint64                     // of the last of those, or of the last group
 	allowance int64                      // of the leader's memory, as it last said
-	revived   []*build                   // they wait for room, in order
 	heavy     []*Evaluation              // questions, in order: only the first may hold much
 }
 
 type eviction struct {
 	evicted  bool  // it has no reason yet to start again
 	answered bool  // some of its wants have been since
-	revived  bool  // it is in memory.revived
 	peak     int64 // the most that it has asked for
+	needs    int64 // its part of line.peaks
 }
 
-func (m *memory) charge(e *Evaluation, bytes int64) { m.used, e.bytes = m.used+bytes-e.bytes, bytes }
+func (s *Shard) charge(e *Evaluation, bytes int64) {
+	if s.memory.used, e.bytes = s.memory.used+bytes-e.bytes, bytes; e.build != nil {
+		s.line.recount(e.build)
+	}
+}
 
 // pressure counts what eviction cannot free.
 func (s *Shard) pressure() float64 {
-	bytes := s.memory.wants
-	for _, b := range s.memory.revived {
-		bytes += b.peak
-	}
+	bytes := s.memory.wants + s.line.peaks
 	return max(float64(bytes)/float64(s.config.BuildsBytes), float64(s.memory.wants)/float64(s.memory.allowance))
 }
 
@@ -58,7 +60,9 @@ func (s *Shard) occupy(e *Evaluation, bytes int64) error {
 	if growth := bytes - e.bytes; growth > 0 && !s.isSmall(bytes) && !s.makeRoom(growth, b.handle) && !e.reran {
 		return errNoRoom
 	}
-	s.memory.charge(e, bytes)
+	b.quiet = 0
+	s.charge(e, bytes)
+	s.advance()
 	return nil
 }
 
@@ -72,43 +76,39 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 		return true
 	}
 	first := true
-	for _, b := range slices.Backward(s.sorted()) {
+	var resting []*build
+	for _, b := range s.builds {
 		switch e := b.evaluation; {
 		case e == nil || s.isSmall(e.bytes):
 		case !e.resting:
 			first = first && b.handle >= asker
-		// It goes on for a tenth more, so that the next growth need not look at every build again.
-		case !e.reran && s.memory.used+bytes > limit-limit/10:
-			s.detach(b)
-			e.task.Stop()
-			b.evicted, b.answered = true, b.open() == 0
+		case !e.reran:
+			resting = append(resting, b)
 		}
+	}
+	slices.SortFunc(resting, func(a, b *build) int {
+		return cmp.Or(count(b.isDormant())-count(a.isDormant()), byAge(b, a))
+	})
+	// It goes on for a tenth more, so that the next growth need not look at every build again.
+	for ; len(resting) > 0 && s.memory.used+bytes > limit-limit/10; resting = resting[1:] {
+		b := resting[0]
+		b.evaluation.task.Stop()
+		s.detach(b)
+		b.evicted, b.answered = !b.inLine, b.open() == 0
+		s.evictions++
 	}
 	return first || s.memory.used+bytes <= limit
 }
 
 // revive puts a build without an evaluation in line for one.
 func (s *Shard) revive(b *build) {
-	if b.guess != nil {
+	switch b.evicted = false; {
+	case b.guess != nil:
 		s.endGuess(b)
-		return
-	}
-	b.evicted, b.revived, s.memory.revived = false, true, append(s.memory.revived, b)
-}
-
-// startRevived gives builds all that they needed last time, so that they do not evict each other in turn.
-func (s *Shard) startRevived() {
-	for m := &s.memory; len(m.revived) > 0; m.revived = m.revived[1:] {
-		b := m.revived[0]
-		if b.dropped {
-			continue
-		}
-		if !s.makeRoom(b.peak, lastHandle) {
-			return
-		}
-		b.revived = false
+	case !b.large && !b.inLine && s.isSmall(b.peak):
 		s.start(b)
-		b.evaluation.reserved = b.peak
-		m.charge(b.evaluation, b.peak)
+	default:
+		s.line.join(b)
+		s.line.peaks, b.needs = s.line.peaks+b.peak-b.needs, b.peak
 	}
 }

@@ -143,7 +143,7 @@ type Status struct {
 
 // LacksRoom reports whether the build has more to state, and is waiting for memory on its evaluator or in a cell.
 func (s Status) LacksRoom() bool {
-	return !s.Rested && (s.Activity == Resting || s.Activity == AwaitingMemory)
+	return !s.Rested && (s.Activity == Resting || s.Activity == AwaitingMemory || s.Activity == BehindOthers)
 }
 
 // An Activity is what an evaluation is doing.
@@ -161,4 +161,6 @@ const (
 	ReadingCache
 	WritingCache
 	CheckingCache
+	// BehindOthers is AwaitingMemory where only builders can make room. It is no sign of a full scheduler, and no stall.
+	BehindOthers
 )

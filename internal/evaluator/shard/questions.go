@@ -76,7 +76,7 @@ func (s *Shard) occupyForQuestion(e *Evaluation, bytes int64) error {
 			return errNoRoom
 		}
 	}
-	m.charge(e, e.asked)
+	s.charge(e, e.asked)
 	return nil
 }
 
@@ -84,14 +84,14 @@ func (s *Shard) occupyForQuestion(e *Evaluation, bytes int64) error {
 func (s *Shard) restartQuestion(e *Evaluation) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.memory.charge(e, 0)
+	s.charge(e, 0)
 	return s.occupyForQuestion(e, 0) == nil
 }
 
 func (s *Shard) endQuestion(e *Evaluation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.memory.charge(e, 0)
+	s.charge(e, 0)
 	s.memory.heavy = slices.DeleteFunc(s.memory.heavy, func(other *Evaluation) bool { return other == e })
 }
 

@@ -99,6 +99,7 @@ func (s *Shard) Next(to Stream) *Report {
 	s.serial++
 	report := &Report{Serial: s.serial, Released: c.released, ReleasedGroups: c.releasedGroups, Load: s.load}
 	report.Load.Applied, report.Load.Orders, report.Load.Memory = s.config.Ledger.Position().Facts, c.orders, s.pressure()
+	report.Load.Busy += s.line.standing
 	if !c.greeted {
 		c.greeted, report.Holding, report.Deaths = true, slices.Sorted(maps.Keys(s.builds)), s.config.Deaths
 	}
@@ -114,6 +115,7 @@ func (s *Shard) Next(to Stream) *Report {
 		})
 	}
 	c.due, c.released, c.releasedGroups = false, nil, nil
+	s.advance()
 	return report
 }
 
@@ -131,6 +133,10 @@ func (s *Shard) serve(queue *[]*build, report *Report, room int) int {
 		wants := update.CountWants()
 		c.untaken, report.Updates = c.untaken+wants, append(report.Updates, update)
 		room -= 1 + max(wants, int(bytes/bytesPerWant)) + len(update.Audits) + len(update.Upcoming)
+		if wants > 0 {
+			s.line.noteProgress(b)
+		}
+		s.settle(b)
 		if b.queued = b.hasUnsent() && !b.blocked; b.queued {
 			c.backlog = append(c.backlog, b)
 		}
@@ -148,7 +154,7 @@ func (s *Shard) nextUpdate(b *build) (update Update, bytes int64) {
 		groups, more := s.takeGroups(b, membersPerTurn)
 		update.Groups, bytes = groups, bytes+more
 	}
-	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
+	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, s.status(b)
 	update.Moves, bytes, b.moves, b.movesBytes = b.moves, bytes+int64(b.movesBytes), nil, 0
 	update.RanElsewhere, b.ranElsewhere = b.ranElsewhere, nil
 	update.Build, update.Status = b.handle, b.reported

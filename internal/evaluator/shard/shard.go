@@ -76,17 +76,19 @@ type Shard struct {
 	config Config
 	host   Host
 
-	mu      sync.Mutex         // guards all below, and the builds
-	memo    *evaluator.Memo    // what evaluations share, within Config.MemoBytes
-	views   *query.Cache       // the builds that were last asked about: see viewsDivisor
-	history *speculate.History // earlier runs of generators, to guess from; as large as views at most
-	loads   uint64             // of the ledger's copy, when the memo was new
-	builds  map[Handle]*build  // those assigned to it, and their guesses; admission bounds them
-	pending []*build           // they wait for the copy to have their acceptance
-	session *session           // nil between streams
-	memory  memory             // what the builds take of Config.BuildsBytes
-	load    Load               // for the next Report
-	accused Mark               // as in the last Orders
+	mu        sync.Mutex         // guards all below, and the builds
+	memo      *evaluator.Memo    // what evaluations share, within Config.MemoBytes
+	views     *query.Cache       // the builds that were last asked about: see viewsDivisor
+	history   *speculate.History // earlier runs of generators, to guess from; as large as views at most
+	loads     uint64             // of the ledger's copy, when the memo was new
+	builds    map[Handle]*build  // those assigned to it, and their guesses; admission bounds them
+	pending   []*build           // they wait for the copy to have their acceptance
+	session   *session           // nil between streams
+	memory    memory             // what the builds take of Config.BuildsBytes
+	line      line               // where large builds wait for room
+	evictions uint64             // so far
+	load      Load               // for the next Report
+	accused   Mark               // as in the last Orders
 	// firstIndex is the ledger index of the first leader that this process has met.
 	firstIndex *uint64
 
@@ -102,6 +104,7 @@ func New(config Config, host Host) *Shard {
 	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors, StepsBytes: config.BuildsBytes}}
 	s.memory.tasks, s.memory.allowance = map[*step.Task]*heldTask{}, config.BuildsBytes
 	s.memory.groups = map[*step.Group]*heldGroup{}
+	s.line.shares, s.line.waiting = map[shareKey]*share{}, map[*share]bool{}
 	s.reset()
 	return s
 }
@@ -122,7 +125,7 @@ func (s *Shard) reset() {
 }
 
 func (s *Shard) sorted() []*build {
-	return slices.SortedFunc(maps.Values(s.builds), func(a, b *build) int { return cmp.Compare(a.handle, b.handle) })
+	return slices.SortedFunc(maps.Values(s.builds), byAge)
 }
 
 // Memo returns what this scheduler's evaluations have in common.
@@ -132,11 +135,22 @@ func (s *Shard) Memo() *evaluator.Memo {
 	return s.memo
 }
 
-// Usage returns how many builds it has, and the part of its memory that it could not free.
-func (s *Shard) Usage() (builds int, memory float64) {
+// Usage is how full a Shard is.
+type Usage struct {
+	Builds, InLine int
+	Memory         float64 // the part that it could not free
+	Evictions      uint64  // so far
+}
+
+// Usage returns the present.
+func (s *Shard) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.builds), s.pressure()
+	usage := Usage{Builds: len(s.builds), Memory: s.pressure(), Evictions: s.evictions}
+	for sh := range s.line.waiting {
+		usage.InLine += len(sh.line)
+	}
+	return usage
 }
 
 // Applied says that the ledger's copy has moved.
@@ -192,23 +206,25 @@ func (s *Shard) Tick(deadCaches int) {
 	s.catchUp()
 	s.shedView()
 	s.load.DeadCaches, s.load.Stalled, s.load.Queued = deadCaches, 0, 0
-	for _, b := range s.sorted() {
+	builds := s.sorted()
+	s.tickLine(builds)
+	for _, b := range builds {
 		if b.guess != nil {
 			s.tickGuess(b)
 		}
-		s.load.Stalled += count(b.sample())
-		s.load.Queued += count(b.activity() == AwaitingProcessor)
-		if b.evicted && b.answered && s.memory.used < s.config.BuildsBytes/2 {
+		s.load.Stalled += count(s.sample(b))
+		s.load.Queued += count(s.activity(b) == AwaitingProcessor)
+		if b.evicted && b.answered && (b.open() == 0 || s.memory.used < s.config.BuildsBytes/2) {
 			s.revive(b)
 		}
 		if e := b.evaluation; e != nil && !e.resting {
 			s.noteAtWork(b)
 		}
-		if b.status() != b.reported || b.blocked && s.maySend(b) {
+		if s.status(b) != b.reported || b.blocked && s.maySend(b) {
 			s.noteChanged(b)
 		}
 	}
-	s.startRevived()
+	s.advance()
 	if c := s.session; c != nil && c.open {
 		c.due = true
 		c.stream.Notify()
@@ -267,7 +283,7 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 			}
 		}
 	}
-	s.startRevived()
+	s.advance()
 	s.catchUp()
 }
 
@@ -293,6 +309,7 @@ func (s *Shard) assign(record *wire.Build) {
 	if b == nil {
 		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request, failed: map[step.ID]*step.Answer{}}
 		s.builds[b.handle], s.pending = b, append(s.pending, b)
+		s.line.add(b, record.GetRequest())
 	}
 	if !maps.Equal(request.Images, b.request.Images) {
 		if b.request = request; b.evaluation != nil {

@@ -137,7 +137,7 @@ func (s *Shard) letGo(held *heldTask) {
 // New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
 func (s *Shard) isFull(b *build) bool {
 	few := s.isSmall(int64(b.open())*wantBytes+b.wants.bytes()) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
-	return s.memory.wants > min(s.config.BuildsBytes, s.memory.allowance) && !few
+	return b.inLine || s.memory.wants > min(s.config.BuildsBytes, s.memory.allowance) && !few
 }
 
 // price returns what a task would add to the leader's memory.

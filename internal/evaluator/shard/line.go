@@ -1,0 +1,259 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A large build waits in the line before it opens its large recipe, while it costs next to nothing. So does an evicted
+// one before it starts again. What others run meanwhile, it finds as hits. See journal/the-line.md. Invariants:
+//   - A build that has left the line has a place until it has walked its graph, and the cells have its wants. So full
+//     processors and slow cells both stop the line, and the builds that are under way come first.
+//   - Builds that get nowhere hold up nobody. They lose their places, and their memory counts as free.
+//   - No user's builds take all the memory.
+const (
+	// smallSteps is how many steps and outputs the recipes of a build may have that never waits.
+	smallSteps = 1024
+	// bytesPerStep is about the most that a first walk takes.
+	bytesPerStep = 256
+	// placeTicks is how long a build keeps its place while it gets nowhere, as when the cache or a cell is silent.
+	placeTicks = 10
+	// dormantTicks is how long a build must have had no news until others may have its memory.
+	dormantTicks = 50
+	// A user's builds may hold up to partFactor times what is free, which is three quarters for one alone.
+	partFactor = 3
+)
+
+type line struct {
+	shares  map[shareKey]*share // of all builds but guesses
+	waiting map[*share]bool     // those with builds in line
+	placed  []*build            // see mostPlaces
+	held    int64               // by all shares
+	peaks   int64               // of the builds in line that have no evaluation
+	// As of the last tick: the builds in line that wait for this scheduler, and whether most memory waits for builders.
+	standing int
+	stuck    bool
+	// queued counts the evaluations that wait for a processor. It needs no lock.
+	queued atomic.Int32
+}
+
+type shareKey struct {
+	user     string
+	priority wire.Priority
+}
+
+// A share is one user's builds of one priority.
+type share struct {
+	shareKey
+	builds int
+	line   []*build // the oldest first
+	held   int64    // the memory of those that are neither in line nor dormant
+}
+
+// A turn is one build's part in the line.
+type turn struct {
+	share   *share // nil for a guess
+	inLine  bool
+	large   bool  // it has left the line, and need not join it again unless it is evicted
+	walking bool  // it has not come to rest since
+	steps   int   // in the recipes that it has asked to open
+	quiet   int   // the ticks since it got anywhere
+	counted int64 // in share.held
+}
+
+func (l *line) add(b *build, request *wire.BuildRequest) {
+	key := shareKey{string(request.GetUser()), request.GetPriority()}
+	if b.share = l.shares[key]; b.share == nil {
+		b.share = &share{shareKey: key}
+		l.shares[key] = b.share
+	}
+	b.share.builds++
+}
+
+// remove takes a build that holds no memory.
+func (l *line) remove(b *build) {
+	if b.share == nil {
+		return
+	}
+	l.leave(b)
+	l.vacate(b)
+	if b.share.builds--; b.share.builds == 0 {
+		delete(l.shares, b.share.shareKey)
+	}
+}
+
+func (sh *share) find(b *build) int {
+	at, _ := slices.BinarySearchFunc(sh.line, b, byAge)
+	return at
+}
+
+func byAge(a, b *build) int { return cmp.Compare(a.handle, b.handle) }
+
+func (l *line) join(b *build) {
+	if sh := b.share; !b.inLine {
+		b.inLine, sh.line, l.waiting[sh] = true, slices.Insert(sh.line, sh.find(b), b), true
+		l.vacate(b)
+		l.recount(b)
+	}
+}
+
+func (l *line) leave(b *build) {
+	if sh := b.share; b.inLine {
+		at := sh.find(b)
+		if b.inLine, sh.line = false, slices.Delete(sh.line, at, at+1); len(sh.line) == 0 {
+			delete(l.waiting, sh)
+		}
+		l.peaks, b.needs = l.peaks-b.needs, 0
+	}
+}
+
+func (l *line) vacate(b *build) {
+	if at := slices.Index(l.placed, b); at >= 0 {
+		l.placed = slices.Delete(l.placed, at, at+1)
+	}
+}
+
+func (b *build) isDormant() bool { return b.quiet >= dormantTicks }
+
+// recount follows each change of what a build holds, and of whether that counts.
+func (l *line) recount(b *build) {
+	if b.share == nil {
+		return
+	}
+	var bytes int64
+	if b.evaluation != nil && !b.inLine && !b.isDormant() {
+		bytes = b.evaluation.bytes
+	}
+	b.share.held, l.held, b.counted = b.share.held+bytes-b.counted, l.held+bytes-b.counted, bytes
+}
+
+func (l *line) noteProgress(b *build) {
+	b.quiet = 0
+	l.recount(b)
+}
+
+// mayOpen is evaluator.Build's.
+func (e *Evaluation) mayOpen(steps int) bool {
+	s, b := e.shard, e.build
+	if steps <= int(min(smallSteps, s.config.BuildsBytes>>16)) {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.evaluation != e || b.large {
+		return true
+	}
+	b.steps = max(b.steps, steps)
+	s.line.join(b)
+	s.advance()
+	return b.large
+}
+
+// free returns the memory that the line has yet to give. It keeps a quarter back, into which builds may grow.
+func (s *Shard) free() int64 { return s.config.BuildsBytes - s.config.BuildsBytes/4 - s.line.held }
+
+func (s *Shard) hasMemoryFor(sh *share) bool { return sh.held < partFactor*s.free() }
+
+// mostPlaces leaves the processors enough to do while builds wait for the cache.
+func (s *Shard) mostPlaces() int { return 16 + 4*s.config.Processors }
+
+func (s *Shard) hasPlace() bool {
+	l, working := &s.line, 0
+	for _, b := range l.placed {
+		if e := b.evaluation; e.busy {
+			activity := Activity(e.activity.Load())
+			working += count(activity == Evaluating || activity == AwaitingProcessor)
+		}
+	}
+	most := max(2*s.config.Processors, 4)
+	if int(l.queued.Load()) >= most { // those under way have enough to do, but must not stop all others
+		most = 1
+	}
+	return working < most && len(l.placed) < s.mostPlaces()
+}
+
+// next returns the build whose turn it is, or nil. That goes by priority, then to the user who has fewest builds out
+// of line, and then by age.
+func (s *Shard) next() *build {
+	var best *share
+	for sh := range s.line.waiting {
+		if s.hasMemoryFor(sh) && (best == nil || cmp.Or(
+			cmp.Compare(best.priority, sh.priority), cmp.Compare(sh.builds-len(sh.line), best.builds-len(best.line)),
+			byAge(sh.line[0], best.line[0]),
+		) < 0) {
+			best = sh
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return best.line[0]
+}
+
+// advance lets builds leave the line for as long as there is room. An evicted one gets all that it needed last time,
+// so that such builds do not evict each other in turn.
+func (s *Shard) advance() {
+	for l := &s.line; len(l.waiting) > 0 && s.free() > 0 && s.hasPlace(); {
+		b := s.next()
+		if b == nil || b.evaluation == nil && !s.makeRoom(b.peak, lastHandle) {
+			return
+		}
+		l.leave(b)
+		reserved := max(b.peak, min(int64(b.steps)*bytesPerStep, s.config.BuildsBytes/8))
+		if b.evaluation == nil {
+			s.start(b)
+		}
+		e := b.evaluation
+		b.large, b.walking, b.quiet, e.reserved, l.placed = true, true, 0, reserved, append(l.placed, b)
+		s.charge(e, max(e.bytes, reserved))
+		s.wake(e)
+	}
+}
+
+// settle frees the place of a build that has done all that it was for.
+func (s *Shard) settle(b *build) {
+	if !b.walking && (!b.hasUnsent() || b.blocked) {
+		s.line.vacate(b)
+	}
+}
+
+// tickLine takes all builds.
+func (s *Shard) tickLine(builds []*build) {
+	l, idle := &s.line, int64(0)
+	for _, b := range builds {
+		e := b.evaluation
+		if e == nil {
+			continue
+		}
+		if b.quiet++; Activity(e.activity.Load()) == AwaitingProcessor {
+			b.quiet = 0
+		}
+		if l.recount(b); b.quiet == placeTicks {
+			l.vacate(b)
+		}
+		if b.quiet >= placeTicks {
+			idle += b.counted
+		}
+	}
+	l.stuck = idle > l.held/2
+	s.advance()
+	l.standing = 0
+	for sh := range l.waiting {
+		l.standing += len(sh.line) * count(s.awaited(sh) != BehindOthers)
+	}
+}
+
+// awaited says what a share's builds in line wait for. They are only behind others if the user's own builds fill its
+// part, or most memory waits for builders.
+func (s *Shard) awaited(sh *share) Activity {
+	switch {
+	case s.hasMemoryFor(sh):
+		return AwaitingProcessor
+	case s.free() < s.config.BuildsBytes/8 && !s.line.stuck:
+		return AwaitingMemory
+	}
+	return BehindOthers
+}

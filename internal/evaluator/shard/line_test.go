@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/recipe/seal"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// arrive starts a build that comes to a large recipe.
+func (h *host) arrive(user string, priority wire.Priority) *Evaluation {
+	record := h.accept(strconv.Itoa(len(h.started)))
+	record.Request = &wire.BuildRequest{User: []byte(user), Priority: priority}
+	h.Receive(h.stream, &Orders{Assigned: []*wire.Build{record}})
+	e := h.started[len(h.started)-1]
+	if !e.mayOpen(smallSteps) {
+		h.t.Fatal("a small build waits")
+	}
+	if !e.mayOpen(40_000) {
+		h.takeNews(e, evaluator.Progress{}, false)
+	}
+	return e
+}
+
+func (h *host) arriveAll(builds int, user func(int) string) (all []*Evaluation) {
+	for i := range builds {
+		all = append(all, h.arrive(user(i), 0))
+	}
+	return all
+}
+
+func oneUser(int) string { return "one" }
+
+// walk has a build that has left the line take some memory, want so many steps, and rest.
+func (h *host) walk(e *Evaluation, bytes int64, steps int) {
+	w := &world{e: e}
+	if err := w.Occupy(h.t.Context(), bytes); err != nil {
+		h.t.Fatal(err)
+	}
+	for i := range steps {
+		w.Want([]step.Want{{Task: &step.Task{ID: content.Sum(fmt.Append(nil, e.build.handle, "/", i))}}})
+	}
+	h.takeNews(e, evaluator.Progress{}, true)
+}
+
+// walkAll walks all that leave the line, and returns how many did.
+func (h *host) walkAll(all []*Evaluation, bytes int64) (walked int) {
+	for _, e := range all {
+		if e.build.walking {
+			h.walk(e, bytes, 1)
+			h.wanted()
+			walked++
+		}
+	}
+	return walked
+}
+
+func (h *host) tick(ticks int) {
+	for range ticks {
+		h.Tick(0)
+	}
+}
+
+func waits(e *Evaluation) bool { return (&world{e: e}).Full() }
+
+func TestTheLineGoesByPriorityThenByUserThenByAge(t *testing.T) {
+	h := newHost(t)
+	first := h.arriveAll(4, oneUser)
+	batch, older, younger, other, urgent := h.arrive("b", wire.Batch), h.arrive("one", 0), h.arrive("one", 0), h.arrive("other", 0), h.arrive("one", wire.Urgent)
+	order := []*Evaluation{urgent, other, older, younger, batch}
+	if status := h.status(older.build); status.Activity != AwaitingProcessor || status.Rested {
+		t.Errorf("a build in line reports %+v", status)
+	}
+	for i, done := range slices.Concat(first, order)[:len(order)] {
+		if at := slices.IndexFunc(order, waits); at != i || !waits(order[len(order)-1]) {
+			t.Fatalf("after %d walks, number %d is the first that waits", i, at)
+		}
+		h.walk(done, 0, 0)
+	}
+	if waits(batch) {
+		t.Error("the last still waits")
+	}
+}
+
+func TestBuildsUnderWayHaveTheProcessorsFirst(t *testing.T) {
+	h := newHost(t)
+	h.line.queued.Store(100)
+	if all := h.arriveAll(2, strconv.Itoa); waits(all[0]) || !waits(all[1]) {
+		t.Errorf("the first waits: %v, and the second: %v", waits(all[0]), waits(all[1]))
+	}
+}
+
+func TestASlowCellStopsTheLineAndASilentOneDoesNot(t *testing.T) {
+	h := newHost(t)
+	all := h.arriveAll(h.mostPlaces()+1, strconv.Itoa)
+	for _, e := range all[:h.mostPlaces()] {
+		h.walk(e, 0, WantsPerReport)
+	}
+	last := all[h.mostPlaces()]
+	h.wanted()
+	if h.tick(placeTicks - 1); !waits(last) {
+		t.Error("a build has left the line, though the cells have yet to take the wants of all those before it")
+	}
+	if h.tick(1); waits(last) || h.status(last.build).Stalled {
+		t.Errorf("a second later it reports %+v", h.status(last.build))
+	}
+}
+
+func TestBuildsWaitForMemoryAndEvictNobody(t *testing.T) {
+	const builds, fit = 100, 24
+	h := newHost(t)
+	all, bytes := h.arriveAll(builds, strconv.Itoa), h.config.BuildsBytes/32
+	h.walkAll(all, bytes)
+	if usage := h.Usage(); usage.InLine > builds-fit || h.status(all[builds-1].build).Activity != AwaitingMemory {
+		t.Errorf("got %+v, and the last reports %+v", usage, h.status(all[builds-1].build))
+	}
+	for _, e := range all {
+		if waits(e) {
+			t.Fatal("a build waits after all before it have ended")
+		}
+		e.Finish(evaluator.Result{}, nil)
+		h.walkAll(all, bytes)
+	}
+	if usage := h.Usage(); usage.Evictions > 0 || len(h.started) != builds || h.line.held != 0 {
+		t.Errorf("got %+v after %d evaluations, and %d bytes are held", usage, len(h.started), h.line.held)
+	}
+}
+
+func TestOneUsersBuildsLeaveMemoryForOthers(t *testing.T) {
+	h := newHost(t)
+	all := h.arriveAll(100, oneUser)
+	h.walkAll(all, h.config.BuildsBytes/64)
+	if other := h.arrive("other", 0); waits(other) || h.activity(all[99].build) != BehindOthers {
+		t.Errorf("the other waits: %v, and the last is at %v", waits(other), h.activity(all[99].build))
+	}
+}
+
+func TestBuildsThatWaitForASlowStepHoldUpNobody(t *testing.T) {
+	h := newHost(t)
+	all, bytes := h.arriveAll(100, strconv.Itoa), h.config.BuildsBytes/32
+	h.walkAll(all, bytes)
+	if h.tick(placeTicks); h.activity(all[99].build) != BehindOthers {
+		t.Errorf("the last is at %v, for which others would be refused", h.activity(all[99].build))
+	}
+	for range 4 {
+		h.tick(dormantTicks)
+		h.walkAll(all, bytes)
+	}
+	if usage := h.Usage(); usage.InLine > 0 || h.memory.used > h.config.BuildsBytes {
+		t.Errorf("got %+v, with %d bytes", usage, h.memory.used)
+	}
+}
+
+func TestABuildInLineFetchesNoPagesAndWantsNothing(t *testing.T) {
+	var steps, inputs []string
+	for i := range smallSteps + 1 {
+		steps = append(steps, fmt.Sprintf(`"%d": {"run": ["touch", "%[1]d"], "outputs": {"out": "%[1]d"}}`, i))
+		inputs = append(inputs, fmt.Sprintf(`"%d": "%[1]d^out"`, i))
+	}
+	text := fmt.Sprintf(`{"steps": {%s, "all": {"inputs": {%s}}}, "outputs": {"out": "all^out"}}`, strings.Join(steps, ","), strings.Join(inputs, ","))
+	h, runtime, bundle := newHost(t), new(eagerRuntime), new(content.Bundle)
+	recipe, _, err := seal.NewSealer(loneRecipe(text), bundle).Seal(t.Context(), "build.json")
+	if err == nil {
+		_, err = runtime.Upload(t.Context(), bundle, []content.Ref{recipe.Ref})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func() *Evaluation {
+		record := h.accept(strconv.Itoa(len(h.started)))
+		record.Request = &wire.BuildRequest{Recipe: wire.FromRef(recipe.Ref)}
+		h.Receive(h.stream, &Orders{Assigned: []*wire.Build{record}})
+		e := h.started[len(h.started)-1]
+		e.request.Images = map[string]content.Digest{"default": step.StampImage(content.Digest{})}
+		if _, err := e.Run(t.Context(), runtime); !errors.Is(err, errRests) {
+			t.Fatal(err)
+		}
+		return e
+	}
+	ahead := h.arriveAll(4, strconv.Itoa)
+	held := run()
+	if !held.build.inLine || len(h.wanted()) > 0 {
+		t.Fatal("it has not waited")
+	}
+	h.Receive(h.stream, &Orders{Dropped: []Handle{held.build.handle, ahead[0].build.handle}})
+	if passed := run(); len(h.wanted()) != smallSteps+1 || passed.build.peak < 4*held.build.peak {
+		t.Errorf("one that has room takes %d bytes, and one in line %d", passed.build.peak, held.build.peak)
+	}
+}
