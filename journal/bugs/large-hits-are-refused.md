@@ -1,11 +1,13 @@
-# Large builds that are all hits are refused for lack of slots
+# Large builds that are all hits were refused for lack of slots
 
-**Found by** a tester of the system's limits. It is open.
+**Found by** a tester of the system's limits.
 
-**How it shows.** With every slot taken, 43 of 60 builds of 500,000 hits got exit 75.
+**How it showed.** With every slot taken, 43 of 60 builds of 500,000 hits got exit 75.
 
-**Cause, as read.** The look for hits says no after 10 s, and that includes its wait among the questions.
+**Cause.** The look for hits said no after 10 s, and that included its wait among the questions, of which large ones go one at a time.
 
-**A fix to try.** Count only the evaluation, or accept the build until its first miss.
+**Fix.** It has no time limit of its own. A client waits for a call that is in line, so the look lasts as long as its caller does.
 
-**Test.** `hits_are_refused_for_slots.py`, in `test/known`, is marked.
+**Cost.** A large recipe without a generator that does have a miss is refused only after its turn. A client of 0.10 gives up after a minute in that line.
+
+**Test.** `TestTheLookForHitsWaitsItsTurnAsLongAsItsCaller`.

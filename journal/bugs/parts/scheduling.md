@@ -113,7 +113,7 @@
 | [Each failover lets more fetches at one server](../failover-forgets-a-servers-places.md) | open |
 | [One user's fetches hold up everybody's at that server](../fetches-are-first-come.md) | open |
 | [A backlog of `batch` steps gets `normal` builds refused](../batch-backlog-refuses-others.md) | A line is measured for each priority. |
-| [Large builds that are all hits are refused for lack of slots](../large-hits-are-refused.md) | open |
+| [Large builds that are all hits were refused for lack of slots](../large-hits-are-refused.md) | The look for hits waits its turn. |
 | [Twice their capacity slows the schedulers down](../overload-collapses.md) | open |
 | [Thousands of builds that waited for one step crawl behind it](../builds-behind-one-step-crawl.md) | open |
 | [A failed test ran again after two new epochs](../second-epoch-forgets-a-failure.md) | The builder keeps the report until the ledger has the failure for every build. |
