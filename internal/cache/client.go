@@ -66,6 +66,8 @@ type node struct {
 	paces      [quorum.Find + 1]pace
 	streams    chan struct{} // a slot for each large blob being sent
 
+	writingTrial, readingTrial trial
+
 	failedToRenew atomic.Pointer[time.Time] // when it last did
 	added         atomic.Pointer[wire.AddedResponse]
 }

@@ -76,6 +76,7 @@ func (n *node) takePulse(opened chan<- struct{}) {
 		var response *wire.PulseResponse
 		if response, err = call.Recv(); err == nil {
 			n.pulse.stalled.Store(response.GetStalled() * int64(time.Microsecond))
+			n.heed(response)
 		}
 	}
 	if ctx.Err() != nil {

@@ -40,7 +40,7 @@ const (
 )
 
 func newBudget() *budget {
-	b := &budget{outgoing: semaphore.NewWeighted(maxOutgoingBytes), unsent: inflight.New(maxUnsentBytes, 1)}
+	b := &budget{outgoing: semaphore.NewWeighted(maxOutgoingBytes), unsent: inflight.New(maxUnsentBytes, 1, 0)}
 	b.eased.L = &b.mu
 	return b
 }

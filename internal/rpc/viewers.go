@@ -20,6 +20,7 @@ var forViewers = []string{
 	wire.Credentials_Renew_FullMethodName,
 	wire.Relay_Tunnel_FullMethodName, // the node at its other end checks each call
 	wire.Cache_Read_FullMethodName, wire.Cache_Pulse_FullMethodName, wire.Cache_Added_FullMethodName,
+	wire.Cache_TryLink_FullMethodName,
 	wire.Cache_Has_FullMethodName, // which gives a viewer no receipt
 }
 

@@ -154,8 +154,11 @@ func (*PulseRequest) Descriptor() ([]byte, []int) {
 }
 
 type PulseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stalled       int64                  `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"` // in microseconds: the longest that the node has got no further with one of the connection's calls
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stalled int64                  `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"` // in microseconds: the longest that the node has got no further with one of the connection's calls
+	// The connection waits behind slow transfers in that direction, and TryLink would let it pass them.
+	TryWriting    bool `protobuf:"varint,2,opt,name=try_writing,json=tryWriting,proto3" json:"try_writing,omitempty"`
+	TryReading    bool `protobuf:"varint,3,opt,name=try_reading,json=tryReading,proto3" json:"try_reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +200,64 @@ func (x *PulseResponse) GetStalled() int64 {
 	return 0
 }
 
+func (x *PulseResponse) GetTryWriting() bool {
+	if x != nil {
+		return x.TryWriting
+	}
+	return false
+}
+
+func (x *PulseResponse) GetTryReading() bool {
+	if x != nil {
+		return x.TryReading
+	}
+	return false
+}
+
+type TryLinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Padding       []byte                 `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"` // a first message without any asks for the node's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryLinkRequest) Reset() {
+	*x = TryLinkRequest{}
+	mi := &file_cache_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryLinkRequest) ProtoMessage() {}
+
+func (x *TryLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryLinkRequest.ProtoReflect.Descriptor instead.
+func (*TryLinkRequest) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TryLinkRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 type LocateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         string                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"` // the caller's own, which it may be about to write
@@ -206,7 +267,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +279,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +292,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{4}
+	return file_cache_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateRequest) GetClaim() string {
@@ -252,7 +313,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +325,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +338,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{5}
+	return file_cache_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocateResponse) GetBucket() string {
@@ -322,7 +383,7 @@ type HasRequest struct {
 
 func (x *HasRequest) Reset() {
 	*x = HasRequest{}
-	mi := &file_cache_proto_msgTypes[6]
+	mi := &file_cache_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +395,7 @@ func (x *HasRequest) String() string {
 func (*HasRequest) ProtoMessage() {}
 
 func (x *HasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[6]
+	mi := &file_cache_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +408,7 @@ func (x *HasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasRequest.ProtoReflect.Descriptor instead.
 func (*HasRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{6}
+	return file_cache_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HasRequest) GetDigests() []byte {
@@ -429,7 +490,7 @@ type HasResponse struct {
 
 func (x *HasResponse) Reset() {
 	*x = HasResponse{}
-	mi := &file_cache_proto_msgTypes[7]
+	mi := &file_cache_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +502,7 @@ func (x *HasResponse) String() string {
 func (*HasResponse) ProtoMessage() {}
 
 func (x *HasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[7]
+	mi := &file_cache_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +515,7 @@ func (x *HasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasResponse.ProtoReflect.Descriptor instead.
 func (*HasResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{7}
+	return file_cache_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HasResponse) GetSizes() []int64 {
@@ -527,7 +588,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_cache_proto_msgTypes[8]
+	mi := &file_cache_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +600,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[8]
+	mi := &file_cache_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +613,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{8}
+	return file_cache_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetDigests() []byte {
@@ -610,7 +671,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +683,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +696,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{9}
+	return file_cache_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadResponse) GetChunks() [][]byte {
@@ -689,7 +750,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +762,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +775,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{10}
+	return file_cache_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteRequest) GetDigests() []byte {
@@ -792,7 +853,7 @@ type WriteLargeRequest struct {
 
 func (x *WriteLargeRequest) Reset() {
 	*x = WriteLargeRequest{}
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +865,7 @@ func (x *WriteLargeRequest) String() string {
 func (*WriteLargeRequest) ProtoMessage() {}
 
 func (x *WriteLargeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +878,7 @@ func (x *WriteLargeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteLargeRequest.ProtoReflect.Descriptor instead.
 func (*WriteLargeRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{11}
+	return file_cache_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteLargeRequest) GetDigest() []byte {
@@ -903,7 +964,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +976,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +989,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{12}
+	return file_cache_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetIncarnation() uint64 {
@@ -969,7 +1030,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_cache_proto_msgTypes[13]
+	mi := &file_cache_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1042,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[13]
+	mi := &file_cache_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1055,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{13}
+	return file_cache_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuggestRequest) GetDigests() []byte {
@@ -1019,7 +1080,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_cache_proto_msgTypes[14]
+	mi := &file_cache_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1092,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[14]
+	mi := &file_cache_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1105,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{14}
+	return file_cache_proto_rawDescGZIP(), []int{15}
 }
 
 type MarkRequest struct {
@@ -1057,7 +1118,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_cache_proto_msgTypes[15]
+	mi := &file_cache_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1130,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[15]
+	mi := &file_cache_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1143,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{15}
+	return file_cache_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarkRequest) GetDigests() []byte {
@@ -1107,7 +1168,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_cache_proto_msgTypes[16]
+	mi := &file_cache_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1180,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[16]
+	mi := &file_cache_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1193,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{16}
+	return file_cache_proto_rawDescGZIP(), []int{17}
 }
 
 // The asker holds each blob of a share that the node's log has before a position. See package cache/repair.
@@ -1147,7 +1208,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_cache_proto_msgTypes[17]
+	mi := &file_cache_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1220,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[17]
+	mi := &file_cache_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1233,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{17}
+	return file_cache_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Coverage) GetShare() []byte {
@@ -1208,7 +1269,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_cache_proto_msgTypes[18]
+	mi := &file_cache_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1281,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[18]
+	mi := &file_cache_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1294,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{18}
+	return file_cache_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetFirstScan() bool {
@@ -1285,7 +1346,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_cache_proto_msgTypes[19]
+	mi := &file_cache_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1358,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[19]
+	mi := &file_cache_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1371,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{19}
+	return file_cache_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListResponse) GetEpoch() uint64 {
@@ -1407,9 +1468,15 @@ const file_cache_proto_rawDesc = "" +
 	"\x05users\x18\x01 \x03(\fR\x05users\x12\x14\n" +
 	"\x05bytes\x18\x02 \x03(\x03R\x05bytes\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\bR\x06bucket\"\x0e\n" +
-	"\fPulseRequest\")\n" +
+	"\fPulseRequest\"k\n" +
 	"\rPulseResponse\x12\x18\n" +
-	"\astalled\x18\x01 \x01(\x03R\astalled\"%\n" +
+	"\astalled\x18\x01 \x01(\x03R\astalled\x12\x1f\n" +
+	"\vtry_writing\x18\x02 \x01(\bR\n" +
+	"tryWriting\x12\x1f\n" +
+	"\vtry_reading\x18\x03 \x01(\bR\n" +
+	"tryReading\"*\n" +
+	"\x0eTryLinkRequest\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"%\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\tR\x05claim\"V\n" +
 	"\x0eLocateResponse\x12\x16\n" +
@@ -1509,7 +1576,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x06intact\x18\x16 \x01(\bR\x06intact\x12\x1a\n" +
 	"\brevision\x18x \x01(\x04R\brevision\x12\x14\n" +
 	"\x05users\x18\x17 \x03(\fR\x05users\x12\x19\n" +
-	"\badded_by\x18\x18 \x03(\rR\aaddedBy2\xb8\x03\n" +
+	"\badded_by\x18\x18 \x03(\rR\aaddedBy2\xfb\x03\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +
@@ -1517,7 +1584,8 @@ const file_cache_proto_rawDesc = "" +
 	"\n" +
 	"WriteLarge\x12\x1c.quarry.v1.WriteLargeRequest\x1a\x18.quarry.v1.WriteResponse(\x01\x12@\n" +
 	"\aSuggest\x12\x19.quarry.v1.SuggestRequest\x1a\x1a.quarry.v1.SuggestResponse\x12>\n" +
-	"\x05Pulse\x12\x17.quarry.v1.PulseRequest\x1a\x18.quarry.v1.PulseResponse(\x010\x01\x12:\n" +
+	"\x05Pulse\x12\x17.quarry.v1.PulseRequest\x1a\x18.quarry.v1.PulseResponse(\x010\x01\x12A\n" +
+	"\aTryLink\x12\x19.quarry.v1.TryLinkRequest\x1a\x17.quarry.v1.ReadResponse(\x010\x01\x12:\n" +
 	"\x05Added\x12\x17.quarry.v1.AddedRequest\x1a\x18.quarry.v1.AddedResponse2\xbc\x01\n" +
 	"\tCachePeer\x127\n" +
 	"\x04List\x12\x16.quarry.v1.ListRequest\x1a\x17.quarry.v1.ListResponse\x12=\n" +
@@ -1536,54 +1604,57 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cache_proto_goTypes = []any{
 	(*AddedRequest)(nil),      // 0: quarry.v1.AddedRequest
 	(*AddedResponse)(nil),     // 1: quarry.v1.AddedResponse
 	(*PulseRequest)(nil),      // 2: quarry.v1.PulseRequest
 	(*PulseResponse)(nil),     // 3: quarry.v1.PulseResponse
-	(*LocateRequest)(nil),     // 4: quarry.v1.LocateRequest
-	(*LocateResponse)(nil),    // 5: quarry.v1.LocateResponse
-	(*HasRequest)(nil),        // 6: quarry.v1.HasRequest
-	(*HasResponse)(nil),       // 7: quarry.v1.HasResponse
-	(*ReadRequest)(nil),       // 8: quarry.v1.ReadRequest
-	(*ReadResponse)(nil),      // 9: quarry.v1.ReadResponse
-	(*WriteRequest)(nil),      // 10: quarry.v1.WriteRequest
-	(*WriteLargeRequest)(nil), // 11: quarry.v1.WriteLargeRequest
-	(*WriteResponse)(nil),     // 12: quarry.v1.WriteResponse
-	(*SuggestRequest)(nil),    // 13: quarry.v1.SuggestRequest
-	(*SuggestResponse)(nil),   // 14: quarry.v1.SuggestResponse
-	(*MarkRequest)(nil),       // 15: quarry.v1.MarkRequest
-	(*MarkResponse)(nil),      // 16: quarry.v1.MarkResponse
-	(*Coverage)(nil),          // 17: quarry.v1.Coverage
-	(*ListRequest)(nil),       // 18: quarry.v1.ListRequest
-	(*ListResponse)(nil),      // 19: quarry.v1.ListResponse
+	(*TryLinkRequest)(nil),    // 4: quarry.v1.TryLinkRequest
+	(*LocateRequest)(nil),     // 5: quarry.v1.LocateRequest
+	(*LocateResponse)(nil),    // 6: quarry.v1.LocateResponse
+	(*HasRequest)(nil),        // 7: quarry.v1.HasRequest
+	(*HasResponse)(nil),       // 8: quarry.v1.HasResponse
+	(*ReadRequest)(nil),       // 9: quarry.v1.ReadRequest
+	(*ReadResponse)(nil),      // 10: quarry.v1.ReadResponse
+	(*WriteRequest)(nil),      // 11: quarry.v1.WriteRequest
+	(*WriteLargeRequest)(nil), // 12: quarry.v1.WriteLargeRequest
+	(*WriteResponse)(nil),     // 13: quarry.v1.WriteResponse
+	(*SuggestRequest)(nil),    // 14: quarry.v1.SuggestRequest
+	(*SuggestResponse)(nil),   // 15: quarry.v1.SuggestResponse
+	(*MarkRequest)(nil),       // 16: quarry.v1.MarkRequest
+	(*MarkResponse)(nil),      // 17: quarry.v1.MarkResponse
+	(*Coverage)(nil),          // 18: quarry.v1.Coverage
+	(*ListRequest)(nil),       // 19: quarry.v1.ListRequest
+	(*ListResponse)(nil),      // 20: quarry.v1.ListResponse
 }
 var file_cache_proto_depIdxs = []int32{
-	17, // 0: quarry.v1.ListRequest.present:type_name -> quarry.v1.Coverage
-	17, // 1: quarry.v1.ListRequest.known:type_name -> quarry.v1.Coverage
-	6,  // 2: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
-	8,  // 3: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
-	10, // 4: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
-	11, // 5: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
-	13, // 6: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
+	18, // 0: quarry.v1.ListRequest.present:type_name -> quarry.v1.Coverage
+	18, // 1: quarry.v1.ListRequest.known:type_name -> quarry.v1.Coverage
+	7,  // 2: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
+	9,  // 3: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
+	11, // 4: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
+	12, // 5: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
+	14, // 6: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
 	2,  // 7: quarry.v1.Cache.Pulse:input_type -> quarry.v1.PulseRequest
-	0,  // 8: quarry.v1.Cache.Added:input_type -> quarry.v1.AddedRequest
-	18, // 9: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
-	4,  // 10: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
-	15, // 11: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
-	7,  // 12: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
-	9,  // 13: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
-	12, // 14: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
-	12, // 15: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
-	14, // 16: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
-	3,  // 17: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
-	1,  // 18: quarry.v1.Cache.Added:output_type -> quarry.v1.AddedResponse
-	19, // 19: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
-	5,  // 20: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
-	16, // 21: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
-	12, // [12:22] is the sub-list for method output_type
-	2,  // [2:12] is the sub-list for method input_type
+	4,  // 8: quarry.v1.Cache.TryLink:input_type -> quarry.v1.TryLinkRequest
+	0,  // 9: quarry.v1.Cache.Added:input_type -> quarry.v1.AddedRequest
+	19, // 10: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
+	5,  // 11: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
+	16, // 12: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
+	8,  // 13: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
+	10, // 14: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
+	13, // 15: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
+	13, // 16: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
+	15, // 17: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
+	3,  // 18: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
+	10, // 19: quarry.v1.Cache.TryLink:output_type -> quarry.v1.ReadResponse
+	1,  // 20: quarry.v1.Cache.Added:output_type -> quarry.v1.AddedResponse
+	20, // 21: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
+	6,  // 22: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
+	17, // 23: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
+	13, // [13:24] is the sub-list for method output_type
+	2,  // [2:13] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -1594,14 +1665,14 @@ func file_cache_proto_init() {
 	if File_cache_proto != nil {
 		return
 	}
-	file_cache_proto_msgTypes[6].OneofWrappers = []any{}
+	file_cache_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -25,6 +25,7 @@ const (
 	Cache_WriteLarge_FullMethodName = "/quarry.v1.Cache/WriteLarge"
 	Cache_Suggest_FullMethodName    = "/quarry.v1.Cache/Suggest"
 	Cache_Pulse_FullMethodName      = "/quarry.v1.Cache/Pulse"
+	Cache_TryLink_FullMethodName    = "/quarry.v1.Cache/TryLink"
 	Cache_Added_FullMethodName      = "/quarry.v1.Cache/Added"
 )
 
@@ -50,6 +51,8 @@ type CacheClient interface {
 	// Open while a connection has slow calls. Each side sends by its own clock, so that the
 	// other hears of it even if the link is full in one direction.
 	Pulse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PulseRequest, PulseResponse], error)
+	// Shows that the connection carries a chunk in a second. The caller sends one in pieces, or takes one, and then closes.
+	TryLink(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TryLinkRequest, ReadResponse], error)
 	// Says what each user has added to this node, and has not been collected.
 	Added(ctx context.Context, in *AddedRequest, opts ...grpc.CallOption) (*AddedResponse, error)
 }
@@ -128,6 +131,19 @@ func (c *cacheClient) Pulse(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cache_PulseClient = grpc.BidiStreamingClient[PulseRequest, PulseResponse]
 
+func (c *cacheClient) TryLink(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TryLinkRequest, ReadResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Cache_ServiceDesc.Streams[2], Cache_TryLink_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TryLinkRequest, ReadResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cache_TryLinkClient = grpc.BidiStreamingClient[TryLinkRequest, ReadResponse]
+
 func (c *cacheClient) Added(ctx context.Context, in *AddedRequest, opts ...grpc.CallOption) (*AddedResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AddedResponse)
@@ -160,6 +176,8 @@ type CacheServer interface {
 	// Open while a connection has slow calls. Each side sends by its own clock, so that the
 	// other hears of it even if the link is full in one direction.
 	Pulse(grpc.BidiStreamingServer[PulseRequest, PulseResponse]) error
+	// Shows that the connection carries a chunk in a second. The caller sends one in pieces, or takes one, and then closes.
+	TryLink(grpc.BidiStreamingServer[TryLinkRequest, ReadResponse]) error
 	// Says what each user has added to this node, and has not been collected.
 	Added(context.Context, *AddedRequest) (*AddedResponse, error)
 	mustEmbedUnimplementedCacheServer()
@@ -189,6 +207,9 @@ func (UnimplementedCacheServer) Suggest(context.Context, *SuggestRequest) (*Sugg
 }
 func (UnimplementedCacheServer) Pulse(grpc.BidiStreamingServer[PulseRequest, PulseResponse]) error {
 	return status.Error(codes.Unimplemented, "method Pulse not implemented")
+}
+func (UnimplementedCacheServer) TryLink(grpc.BidiStreamingServer[TryLinkRequest, ReadResponse]) error {
+	return status.Error(codes.Unimplemented, "method TryLink not implemented")
 }
 func (UnimplementedCacheServer) Added(context.Context, *AddedRequest) (*AddedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Added not implemented")
@@ -300,6 +321,13 @@ func _Cache_Pulse_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cache_PulseServer = grpc.BidiStreamingServer[PulseRequest, PulseResponse]
 
+func _Cache_TryLink_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CacheServer).TryLink(&grpc.GenericServerStream[TryLinkRequest, ReadResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cache_TryLinkServer = grpc.BidiStreamingServer[TryLinkRequest, ReadResponse]
+
 func _Cache_Added_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddedRequest)
 	if err := dec(in); err != nil {
@@ -355,6 +383,12 @@ var Cache_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Pulse",
 			Handler:       _Cache_Pulse_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "TryLink",
+			Handler:       _Cache_TryLink_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

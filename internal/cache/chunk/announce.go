@@ -21,6 +21,9 @@ const (
 // PulseInterval is the time between the messages of a Pulse.
 const PulseInterval = 500 * time.Millisecond
 
+// TrialTime is how long a quick link takes at most for one chunk.
+const TrialTime = time.Second
+
 // Announce puts a write's size in its header, so that a node can turn it away unread.
 func Announce(ctx context.Context, sizes []int64) context.Context {
 	var total int64

@@ -7,6 +7,9 @@
 //   - An answer is begun only while its connection holds less than a share of the room that is still free. So each
 //     stalled reader gets less than the last, and one that holds nothing waits only when all is taken.
 //   - The answers that are being made or sent exceed their room by less than one answer.
+//   - A connection's second and later streams share half of the streams' room.
+//   - Slow links can fill all that, and no transfer is ever thrown out. So each direction has a further, kept room for
+//     connections that have just shown a quick link. What they hold there costs the others nothing.
 //   - Room comes back when gRPC frees the answer, and in the two cases where it drops one
 //     unfreed: the connection ends, or the call is cancelled just as the answer is queued.
 package inflight
@@ -15,93 +18,133 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/stats"
+)
+
+// A Way is a direction, as the server sees it.
+type Way int
+
+// The two ways.
+const (
+	In Way = iota
+	Out
 )
 
 // A Budget can be a gRPC stats.Handler, and so learn of connections and of queued answers. That costs every call some
 // microseconds. A server may instead keep an Account for each connection, and release an answer whose call has ended
 // by the time that it is queued.
 type Budget struct {
-	eachWay, share int64
+	eachWay, share, keptEachWay int64
 
-	mu                 sync.Mutex
-	incoming, outgoing int64
-	waiting            []*claim // oldest first, and at most one answer for each account
+	mu      sync.Mutex
+	ways    [2]room
+	further int64    // bytes of streams that are not their connection's first
+	waiting []*claim // oldest first, and at most one for each account and way
 }
 
-// An Account is one connection's answers.
+// A holding is bytes in the common room, and in the kept one.
+type holding struct{ common, kept int64 }
+
+type room struct {
+	holding
+	turnover
+}
+
+// An Account is one connection's part of a Budget.
 type Account struct {
-	budget *Budget
-	turn   chan struct{} // held by its call that is first in line
-	held   int64
-	closed bool
+	budget    *Budget
+	ways      [2]flow
+	streaming bool // it has a first stream
+	closed    bool
+}
+
+type flow struct {
+	holding
+	standing
+	turn chan struct{} // held by its call that is first in line
 }
 
 type claim struct {
-	*Account // nil for incoming bytes
-	bytes    int64
-	granted  chan struct{}
+	*Account
+	way     Way
+	bytes   int64
+	granted chan struct{} // nil for one that cannot wait
+
+	holding
+	first, further bool // for a stream in the common room
 }
 
 type accountKey struct{}
 
-// New returns a budget of one and a half times eachWay. A connection's answers may take one part in share of what is
-// free.
-func New(eachWay, share int64) *Budget { return &Budget{eachWay: eachWay, share: share} }
-
-func (b *Budget) free(used int64) int64 {
-	return min(b.eachWay-used, b.eachWay*3/2-b.incoming-b.outgoing)
+// New returns a budget of one and a half times eachWay, and keptEachWay more for the quick links of each direction.
+// A connection's answers may take one part in share of what is free.
+func New(eachWay, share, keptEachWay int64) *Budget {
+	return &Budget{eachWay: eachWay, share: share, keptEachWay: keptEachWay}
 }
 
-// Admit takes room for incoming bytes that cannot wait, if fits says so of the room that is free. Free gives it back.
-func (b *Budget) Admit(bytes int64, fits func(free int64) bool) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if !fits(b.free(b.incoming)) {
-		return false
-	}
-	b.incoming += bytes
-	return true
-}
-
-// Free follows Admit.
-func (b *Budget) Free(bytes int64) { b.change(func() { b.incoming -= bytes }) }
-
-// Receive waits for room for incoming bytes. It leaves a quarter of eachWay to those that cannot wait.
-func (b *Budget) Receive(ctx context.Context, bytes int64) (release func(), err error) {
-	return b.await(ctx, &claim{bytes: bytes, granted: make(chan struct{})})
-}
-
-// Send is that of the call's Account, for a server whose stats.Handler the budget is.
-func (*Budget) Send(ctx context.Context, bytes int64) (release func(), err error) {
-	return ctx.Value(accountKey{}).(*Account).Send(ctx, bytes)
+func (b *Budget) free(way Way) int64 {
+	return min(b.eachWay-b.ways[way].common, b.eachWay*3/2-b.ways[In].common-b.ways[Out].common)
 }
 
 // Open returns the Account of a new connection.
-func (b *Budget) Open() *Account { return &Account{budget: b, turn: make(chan struct{}, 1)} }
+func (b *Budget) Open() *Account {
+	return &Account{budget: b, ways: [2]flow{{turn: make(chan struct{}, 1)}, {turn: make(chan struct{}, 1)}}}
+}
 
-// Close takes back all that a connection held. It may be called more than once.
+// AccountOf returns the Account of a call, at a server whose stats.Handler is a Budget.
+func AccountOf(ctx context.Context) *Account { return ctx.Value(accountKey{}).(*Account) }
+
+// Close takes back all of a connection's answers. It may be called more than once.
 func (a *Account) Close() {
-	a.budget.change(func() { a.closed, a.held, a.budget.outgoing = true, 0, a.budget.outgoing-a.held })
+	a.budget.change(func() {
+		a.closed = true
+		a.add(Out, a.ways[Out].holding, -1)
+	})
+}
+
+func (a *Account) add(way Way, bytes holding, sign int64) {
+	for _, sum := range []*holding{&a.ways[way].holding, &a.budget.ways[way].holding} {
+		sum.common, sum.kept = sum.common+sign*bytes.common, sum.kept+sign*bytes.kept
+	}
+}
+
+// Admit takes room for incoming bytes that cannot wait: in the common room if fits says so of what is free there, or
+// else in the kept one. It returns nil if there is none.
+func (a *Account) Admit(bytes int64, fits func(free int64) bool) (release func()) {
+	b, c := a.budget, &claim{Account: a, way: In, bytes: bytes}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !c.take(fits(b.free(In))) {
+		a.ways[In].refused = time.Now()
+		return nil
+	}
+	return func() { b.change(func() { a.add(In, c.holding, -1) }) }
+}
+
+// Receive waits for room for a stream. It leaves a quarter of eachWay to bytes that cannot wait.
+func (a *Account) Receive(ctx context.Context, bytes int64) (release func(), err error) {
+	return a.await(ctx, In, bytes)
 }
 
 // Send waits until the connection may hold that many more bytes of answers. release may be called more than once.
 func (a *Account) Send(ctx context.Context, bytes int64) (release func(), err error) {
-	c := &claim{a, bytes, make(chan struct{})}
+	return a.await(ctx, Out, bytes)
+}
+
+func (a *Account) await(ctx context.Context, way Way, bytes int64) (release func(), err error) {
+	b, f := a.budget, &a.ways[way]
 	select {
-	case c.turn <- struct{}{}:
-		defer func() { <-c.turn }()
+	case f.turn <- struct{}{}:
+		defer func() { <-f.turn }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	return a.budget.await(ctx, c)
-}
-
-func (b *Budget) await(ctx context.Context, c *claim) (release func(), err error) {
-	b.change(func() { b.waiting = append(b.waiting, c) })
-	release = sync.OnceFunc(func() { b.change(func() { b.withdraw(c) }) })
+	c := &claim{Account: a, way: way, bytes: bytes, granted: make(chan struct{})}
+	b.change(func() { b.waiting, f.asked = append(b.waiting, c), time.Now() })
+	release = sync.OnceFunc(func() { b.change(c.withdraw) })
 	select {
 	case <-c.granted:
 		return release, nil
@@ -111,36 +154,68 @@ func (b *Budget) await(ctx context.Context, c *claim) (release func(), err error
 	}
 }
 
-func (b *Budget) withdraw(c *claim) {
-	select {
-	case <-c.granted:
-		if c.Account == nil {
-			b.incoming -= c.bytes
-		} else if !c.closed {
-			c.held, b.outgoing = c.held-c.bytes, b.outgoing-c.bytes
-		}
-	default:
-		b.waiting = slices.DeleteFunc(b.waiting, func(other *claim) bool { return other == c })
-	}
-}
-
 // change edits the budget, and then grants the claims that fit.
 func (b *Budget) change(edit func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	edit()
-	b.waiting = slices.DeleteFunc(b.waiting, func(c *claim) bool {
-		switch {
-		case c.Account == nil && c.bytes+b.eachWay/4 <= b.free(b.incoming):
-			b.incoming += c.bytes
-		case c.Account != nil && !c.closed && c.held*b.share < b.free(b.outgoing):
-			c.held, b.outgoing = c.held+c.bytes, b.outgoing+c.bytes
-		default:
-			return false
+	b.waiting = slices.DeleteFunc(b.waiting, (*claim).grant)
+}
+
+func (c *claim) grant() bool {
+	b := c.budget
+	if c.way == Out && c.closed || !c.take(c.fitsCommon()) {
+		return false
+	}
+	if c.way == In && c.common > 0 {
+		if c.first, c.further, c.streaming = !c.streaming, c.streaming, true; c.further {
+			b.further += c.bytes
 		}
-		close(c.granted)
-		return true
-	})
+	}
+	c.ways[c.way].asked = time.Time{}
+	close(c.granted)
+	return true
+}
+
+func (c *claim) fitsCommon() bool {
+	b := c.budget
+	if c.way == Out {
+		return c.ways[Out].common*b.share < b.free(Out)
+	}
+	return c.bytes+b.eachWay/4 <= b.free(In) && (!c.streaming || b.further+c.bytes <= b.eachWay*3/8)
+}
+
+// take reports whether the claim has got room. It turns to the kept room only if the common one has none for it.
+func (c *claim) take(fitsCommon bool) bool {
+	switch {
+	case fitsCommon:
+		c.common = c.bytes
+	case c.fitsKept():
+		c.kept = c.bytes
+	default:
+		return false
+	}
+	c.add(c.way, c.holding, 1)
+	return true
+}
+
+func (c *claim) withdraw() {
+	b := c.budget
+	select {
+	case <-c.granted:
+	default:
+		c.ways[c.way].asked = time.Time{}
+		b.waiting = slices.DeleteFunc(b.waiting, func(other *claim) bool { return other == c })
+		return
+	}
+	if c.way == Out && c.closed {
+		return
+	}
+	c.add(c.way, c.holding, -1)
+	b.ways[c.way].turn(c.common)
+	if c.streaming = c.streaming && !c.first; c.further {
+		b.further -= c.bytes
+	}
 }
 
 // TagConn implements stats.Handler.
@@ -151,7 +226,7 @@ func (b *Budget) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Cont
 // HandleConn implements stats.Handler.
 func (*Budget) HandleConn(ctx context.Context, event stats.ConnStats) {
 	if _, ended := event.(*stats.ConnEnd); ended {
-		ctx.Value(accountKey{}).(*Account).Close()
+		AccountOf(ctx).Close()
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/inflight"
 )
 
-const eachWay = 100
+const eachWay, keptEachWay = 100, 10
 
 // begin has calls ask for one byte each, until one must wait. It returns how many got theirs.
 func begin(ctx context.Context, take func(context.Context, int64) (func(), error)) (releases []func()) {
@@ -35,17 +35,12 @@ func TestBothDirectionsShareOneBudgetAndNeitherShutsTheOtherOut(t *testing.T) {
 		want  [3]int
 	}{{"asw", [3]int{100, 25, 25}}, {"swa", [3]int{75, 25, 50}}, {"was", [3]int{100, 50, 0}}} {
 		synctest.Test(t, func(t *testing.T) {
-			budget := inflight.New(eachWay, 1)
+			budget := inflight.New(eachWay, 1, keptEachWay)
 			takers := map[rune]func(context.Context, int64) (func(), error){
-				's': budget.Receive,
-				'a': func(ctx context.Context, bytes int64) (func(), error) {
-					return budget.Send(budget.TagConn(ctx, nil), bytes)
-				},
+				's': func(ctx context.Context, bytes int64) (func(), error) { return budget.Open().Receive(ctx, bytes) },
+				'a': func(ctx context.Context, bytes int64) (func(), error) { return budget.Open().Send(ctx, bytes) },
 				'w': func(_ context.Context, bytes int64) (func(), error) {
-					if !budget.Admit(bytes, func(free int64) bool { return bytes <= free }) {
-						return nil, nil
-					}
-					return func() { budget.Free(bytes) }, nil
+					return budget.Open().Admit(bytes, func(free int64) bool { return bytes <= free }), nil
 				},
 			}
 			for range 2 { // all of it comes back
@@ -62,4 +57,20 @@ func TestBothDirectionsShareOneBudgetAndNeitherShutsTheOtherOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAConnectionsLaterStreamsShareHalfOfTheStreamsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := inflight.New(eachWay, 1, 0)
+		one, other := budget.Open(), budget.Open()
+		for range 2 { // all of it comes back
+			many, few := begin(t.Context(), one.Receive), begin(t.Context(), other.Receive)
+			if len(many) != 1+eachWay*3/8 || len(few) != 1 {
+				t.Errorf("one connection got %d streams, and the next %d", len(many), len(few))
+			}
+			for _, release := range append(many, few...) {
+				release()
+			}
+		}
+	})
 }

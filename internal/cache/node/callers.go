@@ -9,14 +9,14 @@ import (
 	"google.golang.org/grpc/stats"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/inflight"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A caller is one connection's calls.
 type caller struct {
-	gone  chan struct{} // closed once the connection has ended
-	first chan struct{} // held by its stream that may take any slot
+	gone chan struct{} // closed once the connection has ended
 
 	inTransit int64 // bytes of its small writes; the transit's lock guards it
 
@@ -33,7 +33,7 @@ type callers struct{}
 
 func (callers) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
 	return context.WithValue(ctx, callerKey{},
-		&caller{gone: make(chan struct{}), first: make(chan struct{}, 1), calls: map[*storage.Progress]bool{}})
+		&caller{gone: make(chan struct{}), calls: map[*storage.Progress]bool{}})
 }
 
 func (callers) HandleConn(ctx context.Context, event stats.ConnStats) {
@@ -87,8 +87,12 @@ func (*node) Pulse(stream grpc.BidiStreamingServer[wire.PulseRequest, wire.Pulse
 			_, err = stream.Recv()
 		}
 	}()
-	for c := callerOf(stream.Context()); ; {
-		if err := stream.Send(&wire.PulseResponse{Stalled: c.stalled().Microseconds()}); err != nil || !sleep(stream.Context(), chunk.PulseInterval) {
+	for c, account := callerOf(stream.Context()), inflight.AccountOf(stream.Context()); ; {
+		response := &wire.PulseResponse{
+			Stalled:    c.stalled().Microseconds(),
+			TryWriting: account.NeedsTrial(inflight.In), TryReading: account.NeedsTrial(inflight.Out),
+		}
+		if err := stream.Send(response); err != nil || !sleep(stream.Context(), chunk.PulseInterval) {
 			return err
 		}
 	}

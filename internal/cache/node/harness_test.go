@@ -43,10 +43,12 @@ type machine struct {
 	witness wire.WitnessClient
 	stop    func()
 
-	paused     atomic.Bool // it reads nothing from its sockets
-	slow       atomic.Bool // its connections carry slowRate
-	crawls     atomic.Bool // and that divided by crawling; set it before a start
-	throttled  atomic.Bool // and a third of that
+	paused     atomic.Bool  // it reads nothing from its sockets
+	slow       atomic.Bool  // its connections carry slowRate
+	crawls     atomic.Bool  // and that divided by crawling; set it before a start
+	throttled  atomic.Bool  // and a third of that
+	trickles   atomic.Bool  // the connections that it accepts meanwhile take minutes for a long answer
+	trickling  atomic.Int64 // how many of those have begun one
 	diskFull   atomic.Bool
 	unreadable atomic.Bool // its packs cannot be read
 	diskStuck  atomic.Bool // no large blob's file can be created
@@ -243,7 +245,24 @@ func (l pausableListener) Accept() (net.Conn, error) {
 	if err == nil && l.machine.slow.Load() && !l.machine.crawls.Load() {
 		err = conn.(*net.TCPConn).SetReadBuffer(4 * slowPiece) // a slow link holds little
 	}
+	if err == nil && l.machine.trickles.Load() {
+		conn = &tricklingConn{Conn: conn, machine: l.machine}
+	}
 	return pausableConn{conn, l.machine}, err
+}
+
+type tricklingConn struct {
+	net.Conn
+	machine *machine
+	begun   sync.Once
+}
+
+func (c *tricklingConn) Write(data []byte) (int, error) {
+	if len(data) >= slowPiece/2 {
+		c.begun.Do(func() { c.machine.trickling.Add(1) })
+		time.Sleep(time.Second)
+	}
+	return c.Conn.Write(data)
 }
 
 type pausableConn struct {

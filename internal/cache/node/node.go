@@ -139,9 +139,8 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	defer link.Close()
-	budget := newBudget()
 	n := &node{
-		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: newStreams(budget),
+		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: newStreams(),
 		roster: roster, name: config.Name,
 		held: newSharedChunks(), relayed: newSharedChunks(), sparings: make(chan sparing),
 		suggestions: make(chan *content.Upload, suggestionBacklog),
@@ -189,7 +188,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		defer n.remember()
 	}
 	calls, counting := countCalls()
-	options := append(slices.Concat(boundTransit(budget), boundUnsent(budget), watchCalls()),
+	options := append(slices.Concat(boundTransit(), boundUnsent(newBudget()), watchCalls()),
 		counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{chunk.NewCodec()}))
 	gate := rpc.OpenGate(config, roster)
 	server, err := gate.NewServer(options, policy, witness.Policy)

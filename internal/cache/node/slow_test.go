@@ -194,6 +194,7 @@ func TestWaitingInLineBehindSlowUploadersIsProgress(t *testing.T) {
 	f := newFarm(t, 1)
 	finish := dawdle(t, f, node.MaxStreams/2, 2)
 	eventually(t, "every slot is taken", func() bool { return f.nodes[0].largeBegun.Load() >= node.MaxStreams })
+	crowdKeptRoom(t.Context(), t, f)
 	defer time.AfterFunc(hasty+2*time.Second, finish).Stop()
 	newTree(noise(2, chunk.Bytes+1)).upload(t, f.client(hasty))
 }

@@ -19,14 +19,14 @@ const (
 	MaxRequestBytes = 8 << 20
 	// MaxTransitBytes bounds the bytes in flight in each direction. Both together may have half as much again.
 	MaxTransitBytes = 1 << 30
+	// KeptBytes more in each direction are kept for connections that have passed a trial of their link.
+	KeptBytes = 128 << 20
 )
 
 // A transit is the room for small writes that are on their way.
 type transit struct {
-	budget *inflight.Budget
-
 	mu   sync.Mutex
-	used int64
+	used int64   // of the common room
 	line []place // in the order of first refusal
 }
 
@@ -42,30 +42,44 @@ const placePatience = 5 * time.Second
 
 // boundTransit turns writes away at their header: by the time of a handler or
 // an interceptor, gRPC has the whole message in memory. Clients try again.
-func boundTransit(budget *inflight.Budget) []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.InTapHandle((&transit{budget: budget}).admit), grpc.MaxRecvMsgSize(MaxRequestBytes)}
+func boundTransit() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.InTapHandle(new(transit).admit), grpc.MaxRecvMsgSize(MaxRequestBytes)}
 }
 
 func (t *transit) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if call.FullMethodName != wire.Cache_Write_FullMethodName {
 		return ctx, nil
 	}
-	c, size := callerOf(ctx), min(chunk.Announced(call.Header), MaxRequestBytes)
-	if !t.take(c, size, time.Now()) {
+	release := t.take(callerOf(ctx), inflight.AccountOf(ctx), min(chunk.Announced(call.Header), MaxRequestBytes), time.Now())
+	if release == nil {
 		return ctx, chunk.ErrTransitFull
 	}
-	context.AfterFunc(ctx, func() { t.free(c, size) })
+	context.AfterFunc(ctx, release)
 	return ctx, nil
 }
 
-func (t *transit) take(c *caller, size int64, now time.Time) bool {
+// take returns nil if there is no room.
+func (t *transit) take(c *caller, account *inflight.Account, size int64, now time.Time) (release func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.budget.Admit(size, func(free int64) bool { return t.fits(c, size, t.used+free, now) }) {
-		return false
+	var common bool
+	free := account.Admit(size, func(free int64) bool {
+		common = t.fits(c, size, t.used+free, now)
+		return common
+	})
+	if free == nil {
+		return nil
+	} else if !common { // so it needs no place in the line
+		t.line = slices.DeleteFunc(t.line, func(p place) bool { return p.caller == c })
+		return free
 	}
 	t.used, c.inTransit = t.used+size, c.inTransit+size
-	return true
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.used, c.inTransit = t.used-size, c.inTransit-size
+		free()
+	}
 }
 
 // fits takes the room that the budget leaves for all small writes. It keeps the line.
@@ -87,13 +101,6 @@ func (t *transit) fits(c *caller, size, room int64, now time.Time) bool {
 		}
 	}
 	return needed <= limit
-}
-
-func (t *transit) free(c *caller, size int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.used, c.inTransit = t.used-size, c.inTransit-size
-	t.budget.Free(size)
 }
 
 // transitLimit is how far a write may fill the room, if its connection holds so much already. Slow uploaders

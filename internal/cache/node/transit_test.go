@@ -18,7 +18,10 @@ import (
 // crowd has a new connection begin writes of that size, enough to fill a node, whose bytes never come.
 // It returns what a small write on that connection then gives.
 func crowd(ctx context.Context, t *testing.T, f *farm, size int64) error {
-	connection := f.Dial(f.Credential("slow", trust.RoleUser), f.Caches[0], trust.RoleCache)
+	return crowdOn(ctx, t, f.Dial(f.Credential("slow", trust.RoleUser), f.Caches[0], trust.RoleCache), size)
+}
+
+func crowdOn(ctx context.Context, t *testing.T, connection *grpc.ClientConn, size int64) error {
 	for range node.MaxTransitBytes / size {
 		_, err := connection.NewStream(chunk.Announce(ctx, []int64{size}), &grpc.StreamDesc{ClientStreams: true}, wire.Cache_Write_FullMethodName, grpc.WaitForReady(true))
 		check(t, err)
@@ -37,6 +40,7 @@ func TestWaitingBehindSmallWritesInTransitIsProgress(t *testing.T) {
 			t.Fatalf("one more write gave %v", err)
 		}
 	}
+	crowdKeptRoom(slow, t, f)
 	if _, err := f.nodes[0].put([]byte("from a third")); !errors.Is(err, chunk.ErrTransitFull) {
 		t.Fatalf("another connection's write gave %v", err)
 	}
@@ -50,8 +54,9 @@ func TestSlowUploadersLeaveRoomInTransitForOthers(t *testing.T) {
 		uploaders int
 		tree      tree
 	}{
-		"a batch, behind dozens":  {32, newTree(files(1, 8, chunk.Bytes/8)...)},
-		"a file, behind hundreds": {node.MaxTransitBytes / node.MaxRequestBytes, newTree(noise(1, 100))},
+		"a batch, behind dozens":   {32, newTree(files(1, 8, chunk.Bytes/8)...)},
+		"a batch, behind hundreds": {node.MaxTransitBytes / node.MaxRequestBytes, newTree(files(1, 8, chunk.Bytes/8)...)},
+		"a file, behind hundreds":  {node.MaxTransitBytes / node.MaxRequestBytes, newTree(noise(1, 100))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFarm(t, 1)

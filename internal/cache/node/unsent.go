@@ -22,16 +22,14 @@ const (
 )
 
 // newBudget returns a node's one budget for small writes, streams of large blobs, and answers to reads.
-func newBudget() *inflight.Budget { return inflight.New(MaxTransitBytes, connectionShare) }
+func newBudget() *inflight.Budget { return inflight.New(MaxTransitBytes, connectionShare, KeptBytes) }
 
 // boundUnsent has reads wait for room before they touch the disk.
 func boundUnsent(budget *inflight.Budget) []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.StatsHandler(budget), grpc.ChainUnaryInterceptor(sendRoom{budget}.intercept)}
+	return []grpc.ServerOption{grpc.StatsHandler(budget), grpc.ChainUnaryInterceptor(awaitSendRoom)}
 }
 
-type sendRoom struct{ *inflight.Budget }
-
-func (r sendRoom) intercept(
+func awaitSendRoom(
 	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
 	read, ok := request.(*wire.ReadRequest)
@@ -51,7 +49,7 @@ func (r sendRoom) intercept(
 	if bytes <= uncountedBytes {
 		return handler(ctx, request)
 	}
-	release, err := r.Send(ctx, bytes)
+	release, err := inflight.AccountOf(ctx).Send(ctx, bytes)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}

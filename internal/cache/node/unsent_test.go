@@ -34,7 +34,7 @@ type readServer struct {
 
 func newReadServer(t *testing.T) *readServer {
 	s := &readServer{t: t, listener: bufconn.Listen(4096), chunk: make([]byte, testReadBytes)}
-	bounds := boundUnsent(inflight.New(testRoomBytes, connectionShare))
+	bounds := boundUnsent(inflight.New(testRoomBytes, connectionShare, KeptBytes))
 	server := grpc.NewServer(append(bounds, grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))...)
 	wire.RegisterCacheServer(server, s)
 	go func() { _ = server.Serve(s.listener) }()
