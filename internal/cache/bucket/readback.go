@@ -43,6 +43,12 @@ func (p *pass) answers(q *readBack) bool {
 	return p.after >= q.number && (p.err == nil || errors.Is(p.err, storage.ErrUnread))
 }
 
+func (all *readBacks) count() uint64 {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.questions
+}
+
 // A readBack is one question.
 type readBack struct {
 	*readBacks
@@ -78,7 +84,7 @@ func (q *readBack) verify(ctx context.Context, o object, by measure, sure bool) 
 	p, own := q.join(passing, passName{o, sure})
 	for ; !own; p, own = q.join(passing, p.name) {
 		if !p.await(ctx) {
-			return q.store.verify(ctx, o, by)
+			return q.store.verifyAfter(ctx, o, by, q.number)
 		}
 		if progress.Note(); p.answers(q) { // the wait is no stall of the next pass
 			break
@@ -87,7 +93,7 @@ func (q *readBack) verify(ctx context.Context, o object, by measure, sure bool) 
 	if own {
 		size, err := q.store.statedSize(passing, o, by)
 		if size >= 0 && !isLong(size) {
-			size, err = q.store.readWhole(passing, o, size)
+			size, err = q.store.readWhole(passing, o, size, q.number)
 		}
 		q.mu.Lock()
 		p.ended, p.size, p.err = true, size, err
@@ -95,7 +101,7 @@ func (q *readBack) verify(ctx context.Context, o object, by measure, sure bool) 
 		close(p.over)
 	}
 	if p.size >= 0 && isLong(p.size) {
-		return q.store.readWhole(ctx, o, p.size)
+		return q.store.readWhole(ctx, o, p.size, q.number)
 	}
 	return p.size, p.err
 }

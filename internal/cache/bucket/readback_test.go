@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"encoding/binary"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -90,4 +92,43 @@ func TestAQuestionTakesNoReadingThatBeganBeforeIt(t *testing.T) {
 			t.Errorf("rotten blobs count: %v", sizes)
 		}
 	})
+}
+
+func TestQuestionsThatComeDuringALongReadingShareTheNext(t *testing.T) {
+	const chunks = 3 * chunksInTurn
+	ref, data := randomBlob(chunks * chunk.Bytes)
+	var object []byte
+	for i, piece := range slices.Collect(slices.Chunk(data, chunk.Bytes)) {
+		object = binary.BigEndian.AppendUint32(append(object, piece...), checksum(ref.Digest, int64(i), piece))
+	}
+	for _, rots := range []bool{false, true} {
+		bucket := &late{fake: &fake{objects: map[string][]byte{}}}
+		s := unproven(t, "http://host/bkt/p", bucket)
+		bucket.objects[s.keyNow(ref)] = object
+		synctest.Test(t, func(t *testing.T) {
+			expect := func(good bool) {
+				blobs := []content.Stamp{{Digest: ref.Digest, Period: now}}
+				sizes, err := s.Ask(t.Context(), storage.Question{Blobs: blobs, Reading: true, ReadBack: true, Uploading: true})
+				if err != nil || slices.Contains(sizes, ref.Size) != good {
+					t.Errorf("with rot %t, the answer is %v, %v", rots, sizes, err)
+				}
+			}
+			var all sync.WaitGroup
+			all.Go(func() { expect(true) })
+			for bucket.reads.Load() == 0 {
+				time.Sleep(300 * time.Millisecond)
+				synctest.Wait()
+			}
+			if bucket.mu.Lock(); rots {
+				object[0]++ // in a chunk that has been read
+			}
+			bucket.mu.Unlock()
+			for range 4 {
+				all.Go(func() { expect(!rots) })
+			}
+			if all.Wait(); !rots && bucket.reads.Load() != 2*chunks {
+				t.Errorf("%d chunks took %d reads", chunks, bucket.reads.Load())
+			}
+		})
+	}
 }

@@ -50,25 +50,40 @@ func (s *Store) size(ctx context.Context, o object, by measure) (int64, error) {
 
 // verify reads an object back. It returns its blob's size, or -1 if it is missing or bad.
 func (s *Store) verify(ctx context.Context, o object, by measure) (int64, error) {
+	return s.verifyAfter(ctx, o, by, 0)
+}
+
+// verifyAfter is verify for a question of that number.
+func (s *Store) verifyAfter(ctx context.Context, o object, by measure, question uint64) (int64, error) {
 	size, err := s.statedSize(ctx, o, by)
 	if size < 0 {
 		return -1, err
 	}
-	return s.readWhole(ctx, o, size)
+	return s.readWhole(ctx, o, size, question)
 }
 
-// readWhole is verify for an object whose stated size is known.
-func (s *Store) readWhole(ctx context.Context, o object, size int64) (_ int64, err error) {
-	r, leave := s.joinReading(readingName{o, size})
-	defer leave()
-	for done := false; !done; storage.ProgressOf(ctx).Note() {
-		var good bool
-		if good, done, err = s.readOn(ctx, r); !good {
+// readWhole is verify for an object whose stated size is known. It takes no reading that began before the question of
+// that number came. It helps such a one to its end, so that all who came meanwhile share the next.
+func (s *Store) readWhole(ctx context.Context, o object, size int64, question uint64) (int64, error) {
+	for fresh := false; !fresh; {
+		r, leave := s.joinReading(readingName{o, size}, s.readBacks.count())
+		good, err := s.readToEnd(ctx, r)
+		if leave(good); !good {
 			return -1, err
 		}
+		fresh = r.after >= question
 	}
 	s.sawWhole(ctx, o, size)
 	return size, nil
+}
+
+func (s *Store) readToEnd(ctx context.Context, r *reading) (good bool, err error) {
+	for done := false; !done; storage.ProgressOf(ctx).Note() {
+		if good, done, err = s.readOn(ctx, r); !good {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // isGood is verify for a caller to whom an unreadable object is as bad as any.
@@ -89,16 +104,17 @@ type readingName struct {
 // them reads it once, and none depends on another's patience.
 type reading struct {
 	readingName
-	callers int // under memory's lock
+	after   uint64 // the questions that had come when it began
+	callers int    // under memory's lock
 	turn    *semaphore.Weighted
 	next    int64     // the chunks before this one are good
 	hash    hash.Hash // of those. Their checksums would pass an object that is cut between two chunks
 }
 
-func (m *memory) joinReading(name readingName) (r *reading, leave func()) {
-	r = &reading{readingName: name, turn: semaphore.NewWeighted(1), hash: sha256.New()}
+func (m *memory) joinReading(name readingName, after uint64) (r *reading, leave func(ended bool)) {
+	r = &reading{readingName: name, after: after, turn: semaphore.NewWeighted(1), hash: sha256.New()}
 	if !isLong(name.size) { // a wait for the only turn would show no progress
-		return r, func() {}
+		return r, func(bool) {}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -107,10 +123,10 @@ func (m *memory) joinReading(name readingName) (r *reading, leave func()) {
 	}
 	r.callers++
 	remember(&m.readings, name, r)
-	return r, func() {
+	return r, func(ended bool) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if r.callers--; r.callers == 0 {
+		if r.callers--; (ended || r.callers == 0) && m.readings[name] == r {
 			delete(m.readings, name)
 		}
 	}
