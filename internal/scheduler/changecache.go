@@ -210,7 +210,8 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.Problem = "other nodes take over its share; start it, or remove it"
 		} else if answer.GetOtherLedger() {
 			node.Problem = "it holds the content of an earlier ledger, and deletes nothing: start the schedulers on " +
-				"that ledger's disks, or if those are gone for good, start this node on an empty directory"
+				"that ledger's disks, or if those are gone for good, stop this node and either run " +
+				"'quarry cluster restore' on its directory or give it an empty one"
 		} else if answer.GetFull() {
 			node.Problem = "its disk is full"
 		} else if answer.GetWritesFail() {

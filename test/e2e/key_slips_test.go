@@ -61,6 +61,30 @@ func TestANewKeyFoundsNoEmptyLedger(t *testing.T) {
 }
 
 func TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent(t *testing.T) {
+	// Without its note of ledgers, nothing tells the directory that another may still need it.
+	p, outlast, pinned := restoreBesideAnOldDirectory(t)
+	p.Shell("rm copy/witness/ledgers.json")
+	admin := p.start("new", "restored", "copy")
+	outlast(admin, "second")
+	admin.Quarry("cat", pinned).Expect(t, 0)
+}
+
+func TestARestoredClusterCollectsItsOriginalsDirectoryOnlyOnceItIsGivenThat(t *testing.T) {
+	p, outlast, pinned := restoreBesideAnOldDirectory(t)
+	admin := p.start("new", "restored", "copy")
+	harness.Await(t, "the node to say that it deletes nothing", func() bool {
+		return strings.Contains(admin.Quarry("status").Stdout, "'quarry cluster restore' on its directory")
+	})
+	admin.Quarry("cat", pinned).Expect(t, 0)
+	p.stop()
+	p.Quarry("cluster", "restore", "backup", "new/config/cache-1.json", "--data", "copy").Expect(t, 0)
+	outlast(p.start("new", "restored", "copy"), "second")
+	admin.Quarry("cat", pinned).Expect(t, 0)
+}
+
+// restoreBesideAnOldDirectory restores the scheduler of the cluster "new" into "restored". It leaves the cache directory
+// "copy" of the old cluster, in which the stamp of a pinned file is behind the horizon.
+func restoreBesideAnOldDirectory(t *testing.T) (_ *pair, outlast func(*harness.Workspace, string), pinnedDigest string) {
 	takeTurn(t)
 	p := newPair(t)
 	begin := func(dir string) {
@@ -70,7 +94,7 @@ func TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent(t *testing.T) {
 	store := func(admin *harness.Workspace, text string) struct{ Digest, Reference string } {
 		return harness.Decode[struct{ Digest, Reference string }](t, admin.JSON(0, "put", p.Write("file", text)))
 	}
-	outlast := func(admin *harness.Workspace, text string) {
+	outlast = func(admin *harness.Workspace, text string) {
 		loose := store(admin, text)
 		harness.Await(t, "a collection", func() bool { return admin.Quarry("cat", loose.Digest).Code == 1 })
 	}
@@ -86,9 +110,7 @@ func TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent(t *testing.T) {
 
 	begin("new")
 	p.Quarry("cluster", "restore", "backup", "new/config/scheduler-1.json", "--data", "restored").Expect(t, 0)
-	admin = p.start("new", "restored", "copy")
-	outlast(admin, "second")
-	admin.Quarry("cat", pinned.Digest).Expect(t, 0)
+	return p, outlast, pinned.Digest
 }
 
 func TestANewKeyTakesOverARestoredLedger(t *testing.T) {

@@ -28,20 +28,38 @@ const (
 // and so its folders, but another horizon. So a collector spares what any claim names that is not of its own cluster.
 type claim struct {
 	name    string // "" if the store makes none
+	place   json.RawMessage
 	horizon atomic.Uint32
 	writing *semaphore.Weighted
 	written atomic.Pointer[span]
 	fellows atomic.Pointer[[]string]
 }
 
-// A span is the text of a claim.
+type claimText struct {
+	span
+	Place json.RawMessage `json:"place,omitempty"` // where its node ran
+}
+
+// A span is the periods of a claim.
 type span struct {
 	First content.Period `json:"first"`
 	Last  content.Period `json:"last"`
 }
 
-// BeginClaim has the store claim each period before it stamps with it. Call it before any other use.
-func (s *Store) BeginClaim() { s.claim.name, s.claim.writing = rand.Text(), semaphore.NewWeighted(1) }
+// BeginClaim has the store claim each period before it stamps with it, and name the node's place in that.
+// Call it before any other use.
+func (s *Store) BeginClaim(place json.RawMessage) {
+	s.claim.name, s.claim.place, s.claim.writing = rand.Text(), place, semaphore.NewWeighted(1)
+}
+
+// PlaceOfClaim returns what BeginClaim was given for a claim, or nil if that is gone or names no place.
+func (s *Store) PlaceOfClaim(ctx context.Context, name string) (json.RawMessage, error) {
+	text, err := s.readClaim(ctx, s.claimsPrefix()+name)
+	if isAbsent(err) {
+		return nil, nil
+	}
+	return text.Place, err
+}
 
 // ClaimName returns the name of the store's claim.
 func (s *Store) ClaimName() string { return s.claim.name }
@@ -97,7 +115,7 @@ func (s *Store) writeClaim(ctx context.Context, period content.Period, gone bool
 			return nil
 		}
 	}
-	text, err := json.Marshal(next)
+	text, err := json.Marshal(claimText{next, s.claim.place})
 	if err == nil {
 		err = s.checkAnchor(ctx)
 	}
@@ -145,7 +163,7 @@ func (s *Store) unclaimed(ctx context.Context, generations []generation) ([]gene
 	return generations, nil
 }
 
-func (s *Store) readClaim(ctx context.Context, key string) (claimed span, err error) {
+func (s *Store) readClaim(ctx context.Context, key string) (claimed claimText, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
 	err = s.reading.do(ctx, func() error {

@@ -24,10 +24,14 @@ const (
 //
 // Only a ledger knows which content its builds and pins need. One that a permit has founded began with an empty cache.
 // So if the directory served another before, the cluster was founded twice, and the content is not the newcomer's to
-// delete. A ledger that an overrule or a restore has begun does take it over, since an operator has said so.
+// delete. A ledger that an overrule has begun does take it over, since an operator has said so. Under another key that is
+// a restored cluster's, whose original may return. It gets the directory once a restore has set this note aside.
 type ledgers struct {
 	files vfs.FS
 	path  string
+	key   string
+	// ownFolders says that the content is in a bucket, where no key deletes what was stored under another.
+	ownFolders bool
 
 	mu       sync.Mutex
 	note     ledgersNote
@@ -36,7 +40,7 @@ type ledgers struct {
 
 type ledgersNote struct {
 	Version    int              `json:"version"`
-	Cluster    string           `json:"cluster"` // the key under which it was begun
+	Cluster    string           `json:"cluster"` // the key under which one of those last spoke
 	Identities []uint64         `json:"identities"`
 	Checksum   cluster.Checksum `json:"checksum,omitzero"`
 }
@@ -47,8 +51,8 @@ func (n ledgersNote) sum() cluster.Checksum {
 }
 
 // openLedgers begins afresh if the note is absent or damaged. A new key keeps the ledger, and so the note.
-func openLedgers(files vfs.FS, nodeDir, key string) (*ledgers, error) {
-	l := &ledgers{files: files, path: files.PathJoin(nodeDir, witness.Dir, ledgersFile)}
+func openLedgers(files vfs.FS, nodeDir, key string, inBucket bool) (*ledgers, error) {
+	l := &ledgers{files: files, path: files.PathJoin(nodeDir, witness.Dir, ledgersFile), key: key, ownFolders: inBucket}
 	data, err := readNote(files, l.path)
 	if json.Unmarshal(data, &l.note) != nil || l.note.sum() != l.note.Checksum {
 		l.note = ledgersNote{Version: ledgersVersion, Cluster: key}
@@ -60,11 +64,14 @@ func openLedgers(files vfs.FS, nodeDir, key string) (*ledgers, error) {
 func (l *ledgers) admits(identity uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	known, byOperator := slices.Contains(l.note.Identities, identity), rejoin.Era(identity) > 0 // it is the first term
-	if l.stranger = !known && !byOperator && len(l.note.Identities) > 0; l.stranger || known {
+	known, sameKey := slices.Contains(l.note.Identities, identity), l.note.Cluster == l.key
+	byOperator := rejoin.Era(identity) > 0 && (sameKey || l.ownFolders) // an identity is a ledger's first term
+	if l.stranger = !known && !byOperator && len(l.note.Identities) > 0; l.stranger || known && sameKey {
 		return known
 	}
-	l.note.Identities = append(l.note.Identities, identity)
+	if l.note.Cluster = l.key; !known {
+		l.note.Identities = append(l.note.Identities, identity)
+	}
 	l.note.Checksum = l.note.sum()
 	encode := func(string) ([]byte, error) { return json.Marshal(l.note) }
 	if err := ledgerdisk.WriteFile(l.files, l.path, encode); err != nil {

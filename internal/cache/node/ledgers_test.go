@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/ledger/witness"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 const ownLedger, foundedLedger = 3, 5
@@ -27,13 +26,13 @@ type ledgerStart struct {
 }
 
 // expectStarts begins with a directory that has served its own ledger under the first key.
-func expectStarts(t *testing.T, name string, starts ...ledgerStart) {
+func expectStarts(t *testing.T, name string, inBucket bool, starts ...ledgerStart) {
 	files := vfs.NewMem()
 	if err := files.MkdirAll(files.PathJoin("dir", witness.Dir), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	for i, s := range append([]ledgerStart{{"first", ownLedger, true}}, starts...) {
-		l, err := openLedgers(files, "dir", s.key)
+		l, err := openLedgers(files, "dir", s.key, inBucket)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -52,11 +51,16 @@ func TestOnlyItsOwnLedgerHasADirectorysContentDeletedUnderAnotherKey(t *testing.
 		"an overrule after a mistake":  {{"other", foundedLedger, false}, {"first", operatorsLedger(), true}},
 		"a mistake that is made again": {{"other", foundedLedger, false}, {"other", foundedLedger, false}},
 	} {
-		expectStarts(t, name, starts...)
+		expectStarts(t, name, false, starts...)
+		expectStarts(t, name+", with a bucket", true, starts...)
 	}
 }
 
 func TestARestoredRehearsalDeletesNothingInItsOriginalsDirectory(t *testing.T) {
-	testkit.KnownBug(t, "same-addresses-other-cluster", "the ledger may delete: true")
-	expectStarts(t, "a rehearsal", ledgerStart{"other", operatorsLedger(), false})
+	rehearsal := ledgerStart{"other", operatorsLedger(), false}
+	expectStarts(t, "a rehearsal", false, rehearsal, rehearsal, ledgerStart{"first", ownLedger, true})
+}
+
+func TestARestoredClusterCollectsItsOwnFoldersOfABucket(t *testing.T) {
+	expectStarts(t, "a restore", true, ledgerStart{"other", operatorsLedger(), true})
 }

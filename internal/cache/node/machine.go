@@ -15,20 +15,26 @@ type machineSigns struct {
 	ID       string   `json:"id,omitzero"`       // the system's, which an image may keep
 	Firmware string   `json:"firmware,omitzero"` // which only root can read
 	Cards    []string `json:"cards,omitzero"`    // the addresses that its network cards came with
+	// Path is that of the node's directory, which differs for an image that is mounted beside its original.
+	Path string `json:"path,omitzero"`
 }
 
-func readMachineSigns(root string) machineSigns {
+func readMachineSigns(root, nodeDir string) machineSigns {
 	read := func(path ...string) string {
 		text, _ := os.ReadFile(filepath.Join(path...))
 		return strings.TrimSpace(string(text))
 	}
-	sign := func(path ...string) string {
-		if text := read(path...); text != "" { // machine-id(5) asks that it is not stored as it is
+	digest := func(text string) string {
+		if text != "" { // machine-id(5) asks that it is not stored as it is
 			return content.Sum([]byte("quarry " + text)).Hex()
 		}
 		return ""
 	}
+	sign := func(path ...string) string { return digest(read(path...)) }
 	signs := machineSigns{ID: sign(root, "etc/machine-id"), Firmware: sign(root, "sys/class/dmi/id/product_uuid")}
+	nodeDir, _ = filepath.Abs(nodeDir)
+	nodeDir, _ = filepath.EvalSymlinks(nodeDir) // "" after an error
+	signs.Path = digest(nodeDir)
 	devices, _ := filepath.Glob(filepath.Join(root, "sys/class/net/*/device")) // a virtual link has none
 	for _, device := range devices {
 		const permanent = "0"
@@ -43,6 +49,6 @@ func readMachineSigns(root string) machineSigns {
 func (m machineSigns) differ(other machineSigns) bool {
 	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
 	shared := slices.ContainsFunc(m.Cards, func(card string) bool { return slices.Contains(other.Cards, card) })
-	return differ(m.ID, other.ID) || differ(m.Firmware, other.Firmware) ||
+	return differ(m.ID, other.ID) || differ(m.Firmware, other.Firmware) || differ(m.Path, other.Path) ||
 		len(m.Cards) > 0 && len(other.Cards) > 0 && !shared
 }

@@ -10,6 +10,7 @@ import (
 func TestWhichMachinesDiffer(t *testing.T) {
 	const id, firmware, net = "etc/machine-id", "sys/class/dmi/id/product_uuid", "sys/class/net/"
 	type files = map[string]string
+	dir := t.TempDir()
 	signsWith := func(changes files) machineSigns {
 		root, all := t.TempDir(), files{
 			id: "1\n", firmware: "2\n",
@@ -22,7 +23,7 @@ func TestWhichMachinesDiffer(t *testing.T) {
 				t.Fatal("cannot write ", path)
 			}
 		}
-		return readMachineSigns(root)
+		return readMachineSigns(root, dir)
 	}
 	original := signsWith(nil)
 	for name, c := range map[string]struct {
@@ -40,6 +41,15 @@ func TestWhichMachinesDiffer(t *testing.T) {
 		if got := original.differ(signsWith(c.changes)); got != c.differ {
 			t.Errorf("%s: differ is %t", name, got)
 		}
+	}
+	link := filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(dir, link); err != nil {
+		t.Fatal(err)
+	}
+	if here := readMachineSigns("/", dir); here.differ(readMachineSigns("/", link)) {
+		t.Error("a link to the directory is taken for an image")
+	} else if !here.differ(readMachineSigns("/", t.TempDir())) {
+		t.Error("an image that is mounted elsewhere is taken for its original")
 	}
 	if (machineSigns{}).differ(original) {
 		t.Error("a note of the last release is taken for another machine's")

@@ -174,7 +174,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	owner.save(fs, config.Dir)
 	n.accounts = openAccounts(fs, config.Dir, n.room)
 	defer n.accounts.log.Close()
-	if n.ledgers, err = openLedgers(fs, config.Dir, owner.Cluster); err != nil {
+	if n.ledgers, err = openLedgers(fs, config.Dir, owner.Cluster, owner.Bucket); err != nil {
 		return err
 	}
 	n.witness, err = witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
@@ -247,7 +247,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	if n.store != nil {
 		n.checkTally(request)
 	} else if claim := request.GetClaim(); claim != "" && claim != n.bucket.ClaimName() {
-		n.tenancy.end(claim)
+		n.tenancy.tell(claim)
 	}
 	if n.store != nil && (request.GetHorizon() > 0 || request.GetRecordedIncarnation() != 0) { // a leader's word
 		n.store.Date(content.Period(request.GetPeriod()))

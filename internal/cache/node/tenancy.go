@@ -55,8 +55,9 @@ type tenancyNote struct {
 	// If only this node has moved, its peers still know its last claim, and delete it.
 	Machine  machineSigns      `json:"machine,omitzero"`
 	Disk     string            `json:"disk"`
-	Claims   map[string]string `json:"claims"` // the latest of each node
-	Ended    []string          `json:"ended"`  // earlier ones, which are yet to be deleted
+	Claims   map[string]string `json:"claims"`        // the latest of each node
+	Ended    []string          `json:"ended"`         // earlier ones, which are yet to be deleted
+	Told     string            `json:"told,omitzero"` // see tell
 	Checksum cluster.Checksum  `json:"checksum,omitzero"`
 }
 
@@ -81,10 +82,10 @@ func openTenancy(
 		_, unowned := files.Stat(files.PathJoin(t.dir, ownerFile))
 		t.note = tenancyNote{Veteran: unowned == nil}
 	}
-	disk, signs := machine.Identify(t.dir), readMachineSigns("/")
+	disk, signs := machine.Identify(t.dir), readMachineSigns("/", config.Dir)
 	imaged := t.note.Machine.differ(signs)
 	if t.note.Claims == nil || t.note.Disk != disk || imaged {
-		t.note.Claims, t.note.Ended = map[string]string{}, nil
+		t.note.Claims, t.note.Ended, t.note.Told = map[string]string{}, nil, ""
 	}
 	t.note.Version, t.note.Disk, t.note.Machine, t.note.Imaged = tenancyVersion, disk, signs, t.note.Imaged || imaged
 	if err := store.Moor(ctx, t.note.Anchor); errors.Is(err, bucket.ErrNoAnchor) {
@@ -92,7 +93,11 @@ func openTenancy(
 	} else if err != nil {
 		return nil, err
 	}
-	store.BeginClaim()
+	place, err := json.Marshal(signs)
+	if err != nil {
+		return nil, err
+	}
+	store.BeginClaim(place)
 	t.hear(map[string]string{config.Name: store.ClaimName()})
 	if t.veteran = t.note.Veteran; t.note.Anchor != "" {
 		close(t.confirmed)
@@ -131,6 +136,9 @@ func (t *tenancy) meet(ctx context.Context, claims map[string]string, retired []
 	for _, node := range retired {
 		claims[node] = ""
 	}
+	if err := t.judgeTold(ctx); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot read this node's last claim, so collection waits", "error", err)
+	}
 	if ended := t.hear(claims); len(ended) > 0 && t.store.DropClaims(ctx, ended) == nil {
 		t.quietFrom.Store(new(time.Now().Add(bucket.ClaimPatience)))
 		t.forget(len(ended))
@@ -152,14 +160,41 @@ func (t *tenancy) hear(claims map[string]string) (ended []string) {
 	return slices.Clone(t.note.Ended)
 }
 
-// end takes the ledger's word of an earlier claim of this node's, which its directory may not know.
-func (t *tenancy) end(claim string) {
+// tell takes the ledger's word of an earlier claim of this node's, which its directory may not know.
+func (t *tenancy) tell(claim string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.note.Imaged && !slices.Contains(t.note.Ended, claim) {
-		t.note.Ended = append(t.note.Ended, claim)
+	if !t.note.Imaged && t.note.Told == "" && !slices.Contains(t.note.Ended, claim) {
+		t.note.Told = claim
 		t.save()
 	}
+}
+
+// judgeTold ends the claim that the ledger has told of, unless that was made elsewhere. The ledger may be an image.
+func (t *tenancy) judgeTold(ctx context.Context) error {
+	claim := t.told()
+	if claim == "" {
+		return nil
+	}
+	place, err := t.store.PlaceOfClaim(ctx, claim)
+	if err != nil {
+		return fmt.Errorf("%s: %w", claim, err)
+	}
+	var theirs machineSigns
+	_ = json.Unmarshal(place, &theirs) // a claim of 0.10 has no signs
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.note.Told = ""; !theirs.differ(t.note.Machine) {
+		t.note.Ended = append(t.note.Ended, claim)
+	}
+	t.save()
+	return nil
+}
+
+func (t *tenancy) told() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.note.Told
 }
 
 // forget takes word that the first few of the ended claims are deleted.
@@ -174,7 +209,7 @@ func (t *tenancy) forget(count int) {
 // original, so their nodes may still run, and will then put them back.
 func (t *tenancy) mayCollect() bool {
 	from := t.quietFrom.Load()
-	return from != nil && time.Now().After(*from)
+	return from != nil && time.Now().After(*from) && t.told() == ""
 }
 
 // save tells the store of the note, and writes it if it has changed. A full disk does not keep the node from serving.
