@@ -129,7 +129,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Shares of the cache](shares-of-the-cache.md) | Each cache node counts new bytes by user, and refuses one who is beyond an equal share while any other can still fill one. |
 | [Keeping a build for less time](short-retention.md) | Its stamps are backdated, and a new cluster begins in period 8 so that they can be. |
 | [An upload goes on from where it broke](resumed-uploads.md) | The store's write outlasts its call, and the next try takes it over. |
-| [Bytes in flight](bytes-in-flight.md) | A cache node has one budget. Past its own, a gateway stops reading connections, and downloads wait or drop their chunks. |
+| [Bytes in flight](bytes-in-flight.md) | A cache node has one budget, with room that is kept for quick links. Past its own, a gateway stops reading connections, and downloads wait or drop their chunks. |
 | [Zones](zones.md) | Writers keep to two zones first, and readers rely on that last. A dead node only moves to the end of the line. |
 | [A filling cache refuses builds in time](filling-cache.md) | Above the reserve, nodes turn away the sources of new builds. |
 | [Repair by stored cursors, and surplus copies](repair-by-cursors.md) | Stored cursors and filtered pages, in place of placement groups. |

@@ -41,6 +41,28 @@ With 400 stalled batches of 3 MB and then 3,000 stalled downloads of 500 KiB, th
 
 ## A cache node
 
-It had [three bounds](limits.md) that knew nothing of each other: 1 GiB for small writes, 1 GiB for answers, and 64 streams of up to 12 MiB. They now draw on one budget of 1.5 GiB. Each direction may have two thirds, so stalled readers cannot stop writes, or the reverse.
+It had [three bounds](limits.md) that knew nothing of each other: 1 GiB for small writes, 1 GiB for answers, and 64 streams of up to 12 MiB. They now draw on one budget of 1.5 GiB, beside the kept room below. Each direction may have two thirds, so stalled readers cannot stop writes, or the reverse.
 
 Not counted are requests, answers of under 32 KiB, the two chunks of each of 64 broken uploads that wait for their clients, and 128 MiB of popular chunks. The budget does not shrink on a small machine.
+
+## Slow links
+
+**Problem.** [Forty uploaders](bugs/slow-uploads-hold-the-slots.md) or [130 readers](bugs/slow-readers-hold-the-budget.md) behind one slow link took all of a node's room, and others waited for minutes. Shares by connection only move that number. A node learns that a connection is slow by giving it room, and then cannot have that back.
+
+| option | verdict, by reasoning alone |
+| --- | --- |
+| Keep room for builders and schedulers | Users would still wait, and builders can be behind the slow link. |
+| Shares by address or user | An office has many of both. |
+| Go by the kernel's round trip | It takes a far, sound link for a slow one, and a slow one behind a proxy for quick. |
+| Throw the slowest holder out | gRPC cannot take back an answer but by closing its connection, which then returns as a new one. Only 64 broken uploads can keep their bytes, so more would begin again for ever. |
+| Let a newcomer prove itself with its first transfer | Each slow one holds room for that, so 500 of them fill it. |
+| **Keep room for links that have passed a trial which holds none** | Chosen. It is one rule for answers, streams and batches, whatever the number of slow links. |
+
+A trial carries 2 MiB of padding within a second, in the direction in question. The node sends it from one shared buffer, and drops what it receives. To pass while 64 others hold slots, a shared link must have about 1 Gbit/s.
+The kept room is counted apart. Were it only a higher limit, quick links could keep the total above the lower one, and slow ones would starve.
+
+A node asks for a trial in its pulse, and only of a connection that has waited 250 ms, holds nothing, and stands in a line that has moved under 64 MiB in the last second. So the ordinary path makes none, and neither does a storm that fills the node's own link. A client gives a trial up after the second, and pauses for 1, 3, 9 and up to 60 s after each failure.
+
+The slots for streams are now part of the budget, in place of three channels beside it.
+
+**Limits.** A connection that passes and then stalls keeps up to 36 MiB of the kept room, so ten to twenty of those fill it. A sound link of under 17 Mbit/s waits with the slow ones. A gateway's cache for its site has no pulse, and so no trials.

@@ -16,4 +16,6 @@ In one run on MinIO, the 16 hits took 8.0 to 8.4 s, and one alone 7.2 s. In a la
 
 **Cost.** A question may wait for one reading that it cannot use. A node keeps a small record for each object that it has read since its oldest open question came, up to a million.
 
-**Still open, with no test.** Reading back stands in one line with all other reads, and in those runs the small build took 6.3 and 0.6 s. An object of over four chunks is shared as before, so a question can join its reading midway, and take the chunks that were read before it came.
+**Still open, with no test.** Reading back stands in one line with all other reads, and in those runs the small build took 6.3 and 0.6 s.
+
+**Long objects** of over four chunks were at first shared as before, so a question could join a reading midway, and miss damage to the chunks that had been read. It now helps that reading to its end, and shares the next. Hits that overlap so take up to twice as long, and any number of them read the object twice. `TestQuestionsThatComeDuringALongReadingShareTheNext` shows both.

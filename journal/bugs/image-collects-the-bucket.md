@@ -17,6 +17,10 @@ A node that has moved alone loses nothing, because its peers delete its last cla
 
 **Cost.** If all cache nodes change machines at one stop, the folders of that moment stay until an operator deletes the claims that the logs name. Release 0.10 takes the new note for a damaged one, so a node that goes back to it forgets its claims too.
 
-**Limit.** An image is still taken for its original if one of its cache nodes shows no other sign, as with a snapshot of a volume that is mounted on the same machine, or has an empty directory. It then has all that the restarted original has, and that must collect. An image from before a node's first start with this release has no signs to compare.
+**An empty directory had no note to compare,** and took the ledger's word for its last claim. So a claim now has its node's signs too. A node reads the claim that the ledger names, and deletes it only if no sign differs. It collects nothing until it has read it.
+The directory's path, without links, is a further sign, for a snapshot that is mounted beside its original.
 
-**Marked.** `TestAnImageWithEmptyCacheDirectoriesCollectsNothingOfItsOriginals` shows the empty directory. An image on the same machine has no test, since it would be the same as a restart.
+That costs one read after a wipe. If all cache nodes change their paths at one stop, or lose their directories together with their machines, their last claims stay until an operator deletes them.
+`TestAnImageWithEmptyCacheDirectoriesCollectsNothingOfItsOriginals` shows it, and `TestNoClaimOutlastsTheLossOfAllCacheDirectories` holds the other side.
+
+**Limit.** An image on the same machine and at the same path has all that the restarted original has, and that must collect. So it has no test. An image from before a node's first start with this release has no signs to compare.

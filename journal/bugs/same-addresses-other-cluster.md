@@ -8,10 +8,14 @@
 
 **Fix.** The list outlasts the key, since a real change of key keeps the ledger. The second cluster deletes nothing there, and `status` says why.
 
-**What is still open.** A ledger that an operator has begun may take a directory over, and a *restored* cluster counts as that. So a restored rehearsal at the same addresses, on its original's directory, still collects there after a retention time. It keeps the pins that its backup had.
+**A restored cluster did the same.** A ledger that an operator has begun may take a directory over, and a restored one counted as that. It may now do so only under the key with which the directory's own ledger last spoke, as after an overrule. A restore always has another key, so it gets a directory only through `cluster restore --data`, which sets the list aside. Until then the node serves, deletes nothing, and `status` names that command. With a bucket nothing changes, since each key has its own folders.
 
-**A fix that failed.** We first allowed that only under the key with which the directory's own ledger had last spoken. `TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent` then failed: a real restore whose operator [forgets one directory](directory-misses-a-restore.md) looks just the same to the node, and must go on collecting. Only the operator knows whether the original will return, so a fix must ask: the node could refuse such a directory until `cluster restore --data` has been run on it.
+**Why that was once undone.** `TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent` failed with it: a real restore whose operator [forgets one directory](directory-misses-a-restore.md) looks just the same to the node, and the test had it go on collecting. No program can do both. Only the operator knows whether the original will return, and a disk that fills can be mended, so the node now asks.
 
-**Cost.** None.
+**Rejected.** Collecting only what the newcomer has added. Its hits stamp the original's blobs too, so each blob would need a mark of its own. Refusing the directory: that would take a real restore's content away until somebody comes.
 
-**Tests.** `TestOnlyItsOwnLedgerHasADirectorysContentDeletedUnderAnotherKey`. `TestARestoredRehearsalDeletesNothingInItsOriginalsDirectory` is marked.
+**Cost.** A forgotten directory is not collected until its operator acts. Nor is one whose key changes at the same stop at which an overrule begins an empty ledger. One more write of the list after a change of key.
+
+**Limit.** A directory without the list, as when that is damaged, goes to the first ledger that speaks.
+
+**Tests.** `TestOnlyItsOwnLedgerHasADirectorysContentDeletedUnderAnotherKey`, `TestARestoredRehearsalDeletesNothingInItsOriginalsDirectory` and `TestARestoredClusterCollectsItsOriginalsDirectoryOnlyOnceItIsGivenThat`. The test of the forgotten directory keeps all its assertions, on a directory without the list.

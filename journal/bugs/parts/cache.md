@@ -76,8 +76,8 @@
 | [A longer retention time forgot a brief build early](../new-retention-recorded-late.md) | A leader records a new setting at once. |
 | [A pin, a failover or a division lost the logs of attempts and of stopped steps](../logs-named-only-in-timings.md) | The ledger names them. |
 | [With `--retain`, a slow upload gave up early](../backdated-upload-gave-up.md) | A backdated upload proves nothing about the retention time. |
-| [Forty uploads behind one slow link hold up every large output](../slow-uploads-hold-the-slots.md) | open |
-| [Slow readers take a cache node's whole budget](../slow-readers-hold-the-budget.md) | open |
+| [Forty uploads behind one slow link held up every large output](../slow-uploads-hold-the-slots.md) | Room is kept for links that have shown themselves quick. |
+| [Slow readers took a cache node's whole budget](../slow-readers-hold-the-budget.md) | Likewise. |
 | [Merged directories count to nobody](../merges-have-no-payer.md) | open |
 | [The outputs of speculated steps count to nobody, and ignore `--retain`](../guesses-have-no-terms.md) | open |
 | [What a brief build makes again stays for the whole retention time](../reruns-ignore-retain.md) | open |

@@ -53,7 +53,7 @@
 | [A build uploaded a copy of its user's key](../build-uploads-a-copy-of-the-key.md) | what is sent is searched for the key |
 | [A build can upload a key that the client does not recognise](../keys-that-go-unseen.md) | open |
 | [Schedulers and cache nodes were ready while they refused every connection](../ready-without-descriptors.md) | only the gateway had the check |
-| [A cluster with the same addresses collected another's pinned content](../same-addresses-other-cluster.md) | A directory remembers its ledgers through a change of key. |
+| [A cluster with the same addresses collected another's pinned content](../same-addresses-other-cluster.md) | A directory remembers its ledgers through a change of key, and only a restore hands it over. |
 | [A restore failed an accepted build that had yet to fetch](../backup-lacks-prefixes.md) | A backup holds the allowed prefixes. |
 | [After a restore, a large build succeeded without the output of a step that it needed](../restore-trusts-stamps.md) | A restore takes no hit for stamped. |
 | [A restored cluster with non-voters does not get ready](../restored-non-voters-hang.md) | open |
