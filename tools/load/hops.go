@@ -17,7 +17,8 @@ import (
 // A hop is a step on the chain that held up a build. Each waited for the one before it.
 type hop struct {
 	oracle.Link
-	builder string
+	builder  string
+	proposed time.Time // when its result reached the leader
 	// before and beyond are what the hop added to the wait, before it started and beyond its own duration.
 	// They compare the clocks of different machines, whose errors move time between hops and leave the sum.
 	before, beyond time.Duration
@@ -109,7 +110,8 @@ func (t *tracer) account(ctx context.Context, j *job) (*account, error) {
 		link := t.oracle.Before(a.root.sighting(t.epoch), step, func(name string) time.Time { return ran[name].Recorded })
 		t.mu.Unlock()
 		step = link.Name
-		a.hops, runs = append(a.hops, hop{Link: link, builder: ran[step].Builder}), append(runs, ran[step])
+		a.hops = append(a.hops, hop{Link: link, builder: ran[step].Builder, proposed: ran[step].Recorded})
+		runs = append(runs, ran[step])
 		a.root = cmp.Or(t.jobs[link.For], a.root)
 	}
 	slices.Reverse(a.hops)

@@ -15,9 +15,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// hopPhases divide the time from the end of one hop to the end of the next, less its duration. The last is the lease's
-// way to the builder, the report's way back, and the ledger's commit.
-var hopPhases = [...]string{"evaluate", "queue", "stage", "run, beyond", "seal", "store", "messages and record"}
+// hopPhases divide the time from the end of one hop to the end of the next, less its duration. The messages are the
+// lease's way to the builder, and the result's way to the leader. Recording is the commit, and the answer's way to the owner.
+var hopPhases = [...]string{"evaluate", "queue", "stage", "run, beyond", "seal", "store", "messages", "record"}
 
 // phasesOf divides a hop, by the timeline of the build that started it. It is false if that has lost the timings.
 // Slack is not taken off, so a step that was paced shows a long queue.
@@ -34,9 +34,10 @@ func phasesOf(h hop, previous string, build *wire.BuildTimeline) (phases [len(ho
 		return phases, false
 	}
 	onBuilder := t.GetStage() + t.GetRun() + t.GetSeal() + t.GetStore()
+	proposed := h.proposed.UnixMicro() - build.GetBuild().GetAccepted()
 	for i, microseconds := range [...]int64{
 		span.GetWanted() - ready, span.GetLeased() - span.GetWanted(), t.GetStage(), t.GetRun() - h.Duration.Microseconds(),
-		t.GetSeal(), t.GetStore(), span.GetEnded() - span.GetLeased() - onBuilder,
+		t.GetSeal(), t.GetStore(), proposed - span.GetLeased() - onBuilder, span.GetEnded() - proposed,
 	} {
 		phases[i] = time.Duration(microseconds) * time.Microsecond
 	}

@@ -11,15 +11,15 @@ import (
 )
 
 func TestAHopIsDividedIntoItsPhases(t *testing.T) {
-	build := &wire.BuildTimeline{Spans: []*wire.Span{
+	build := &wire.BuildTimeline{Build: &wire.BuildSummary{Accepted: 5000}, Spans: []*wire.Span{
 		{Name: []byte("archive"), Ended: 100, Coarse: true},
-		{Name: []byte("link"), Wanted: 101, Leased: 103, Ended: 1128,
+		{Name: []byte("link"), Wanted: 101, Leased: 103, Ended: 1136,
 			Timing: &wire.Timing{Stage: 3, Run: 1004, Seal: 5, Store: 6}},
 	}}
-	link := hop{Link: oracle.Link{Step: &plan.Step{Name: "link", Duration: time.Millisecond}}}
+	link := hop{Link: oracle.Link{Step: &plan.Step{Name: "link", Duration: time.Millisecond}}, proposed: time.UnixMicro(6128)}
 	archive := hop{Link: oracle.Link{Step: &plan.Step{Name: "archive"}}}
 	phases, known := phasesOf(link, "archive", build)
-	if !known || fmt.Sprint(phases) != "[1µs 2µs 3µs 4µs 5µs 6µs 7µs]" {
+	if !known || fmt.Sprint(phases) != "[1µs 2µs 3µs 4µs 5µs 6µs 7µs 8µs]" {
 		t.Errorf("got %v, %v", phases, known)
 	}
 	if _, known := phasesOf(link, "compile", build); known {

@@ -21,7 +21,7 @@ func TestTheSpreadOfAPhaseIsOverWholeChains(t *testing.T) {
 		}}
 		for _, name := range []string{"configure", "link"} {
 			a.hops = append(a.hops, hop{Link: oracle.Link{Step: &plan.Step{Name: name}, For: id},
-				builder: name + "er"})
+				builder: name + "er", proposed: time.UnixMicro(0)})
 		}
 		a.job.build.ID, accounts = id, append(accounts, a)
 	}
