@@ -538,6 +538,7 @@ type LedgerMessage struct {
 	//	*LedgerMessage_Want
 	//	*LedgerMessage_Chunk
 	//	*LedgerMessage_Packed
+	//	*LedgerMessage_Stored
 	Kind          isLedgerMessage_Kind `protobuf_oneof:"kind"`
 	Revision      uint64               `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"` // of the sender's list of members
 	Ledger        uint64               `protobuf:"varint,31,opt,name=ledger,proto3" json:"ledger,omitempty"`     // the identity of the sender's ledger, or 0 if it has none
@@ -639,6 +640,15 @@ func (x *LedgerMessage) GetPacked() *PackedMessages {
 	return nil
 }
 
+func (x *LedgerMessage) GetStored() *LeaderStored {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerMessage_Stored); ok {
+			return x.Stored
+		}
+	}
+	return nil
+}
+
 func (x *LedgerMessage) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
@@ -702,6 +712,10 @@ type LedgerMessage_Packed struct {
 	Packed *PackedMessages `protobuf:"bytes,6,opt,name=packed,proto3,oneof"` // only between transports
 }
 
+type LedgerMessage_Stored struct {
+	Stored *LeaderStored `protobuf:"bytes,7,opt,name=stored,proto3,oneof"`
+}
+
 func (*LedgerMessage_Raft) isLedgerMessage_Kind() {}
 
 func (*LedgerMessage_Standing) isLedgerMessage_Kind() {}
@@ -714,6 +728,61 @@ func (*LedgerMessage_Chunk) isLedgerMessage_Kind() {}
 
 func (*LedgerMessage_Packed) isLedgerMessage_Kind() {}
 
+func (*LedgerMessage_Stored) isLedgerMessage_Kind() {}
+
+// A leader's word that its own disk has its log up to an entry of its term.
+type LeaderStored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          *LogPosition           `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in PeerStanding
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderStored) Reset() {
+	*x = LeaderStored{}
+	mi := &file_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderStored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderStored) ProtoMessage() {}
+
+func (x *LeaderStored) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderStored.ProtoReflect.Descriptor instead.
+func (*LeaderStored) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LeaderStored) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *LeaderStored) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Several LedgerMessages, each after its length as a varint.
 type PackedMessages struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +794,7 @@ type PackedMessages struct {
 
 func (x *PackedMessages) Reset() {
 	*x = PackedMessages{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +806,7 @@ func (x *PackedMessages) String() string {
 func (*PackedMessages) ProtoMessage() {}
 
 func (x *PackedMessages) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +819,7 @@ func (x *PackedMessages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedMessages.ProtoReflect.Descriptor instead.
 func (*PackedMessages) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PackedMessages) GetCount() uint32 {
@@ -787,7 +856,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +868,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +881,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fitness) GetLeads() bool {
@@ -902,7 +971,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +983,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +996,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeliverResponse) GetMembers() *MemberList {
@@ -966,7 +1035,7 @@ type PeerStanding struct {
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1047,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1060,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerStanding) GetIncarnation() uint64 {
@@ -1146,7 +1215,7 @@ type CheckpointOffer struct {
 
 func (x *CheckpointOffer) Reset() {
 	*x = CheckpointOffer{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1227,7 @@ func (x *CheckpointOffer) String() string {
 func (*CheckpointOffer) ProtoMessage() {}
 
 func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1240,7 @@ func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOffer.ProtoReflect.Descriptor instead.
 func (*CheckpointOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointOffer) GetId() uint64 {
@@ -1205,7 +1274,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1286,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1299,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1262,7 +1331,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1343,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1356,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointChunk) GetId() uint64 {
@@ -1376,20 +1445,24 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06ledger\x18\t \x01(\x04R\x06ledger\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
 	"\x06spread\x18\x1f \x01(\bR\x06spread\x12/\n" +
-	"\amembers\x18  \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xc3\x03\n" +
+	"\amembers\x18  \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xf6\x03\n" +
 	"\rLedgerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x125\n" +
 	"\bstanding\x18\x02 \x01(\v2\x17.quarry.v1.PeerStandingH\x00R\bstanding\x122\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1a.quarry.v1.CheckpointOfferH\x00R\x05offer\x120\n" +
 	"\x04want\x18\x04 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x04want\x122\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x05chunk\x123\n" +
-	"\x06packed\x18\x06 \x01(\v2\x19.quarry.v1.PackedMessagesH\x00R\x06packed\x12\x1a\n" +
+	"\x06packed\x18\x06 \x01(\v2\x19.quarry.v1.PackedMessagesH\x00R\x06packed\x121\n" +
+	"\x06stored\x18\a \x01(\v2\x17.quarry.v1.LeaderStoredH\x00R\x06stored\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
 	"\x06ledger\x18\x1f \x01(\x04R\x06ledger\x12\x18\n" +
 	"\afounded\x18  \x01(\bR\afounded\x12\x12\n" +
 	"\x04bulk\x18\x14 \x01(\bR\x04bulk\x12,\n" +
 	"\afitness\x18\x15 \x01(\v2\x12.quarry.v1.FitnessR\afitnessB\x06\n" +
-	"\x04kind\":\n" +
+	"\x04kind\"\\\n" +
+	"\fLeaderStored\x12*\n" +
+	"\x04last\x18\x01 \x01(\v2\x16.quarry.v1.LogPositionR\x04last\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\":\n" +
 	"\x0ePackedMessages\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x9b\x02\n" +
@@ -1465,7 +1538,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ledger_proto_goTypes = []any{
 	(*FoundRequest)(nil),     // 0: quarry.v1.FoundRequest
 	(*FoundReport)(nil),      // 1: quarry.v1.FoundReport
@@ -1475,51 +1548,54 @@ var file_ledger_proto_goTypes = []any{
 	(*LogPosition)(nil),      // 5: quarry.v1.LogPosition
 	(*Attestation)(nil),      // 6: quarry.v1.Attestation
 	(*LedgerMessage)(nil),    // 7: quarry.v1.LedgerMessage
-	(*PackedMessages)(nil),   // 8: quarry.v1.PackedMessages
-	(*Fitness)(nil),          // 9: quarry.v1.Fitness
-	(*DeliverResponse)(nil),  // 10: quarry.v1.DeliverResponse
-	(*PeerStanding)(nil),     // 11: quarry.v1.PeerStanding
-	(*CheckpointOffer)(nil),  // 12: quarry.v1.CheckpointOffer
-	(*CheckpointFile)(nil),   // 13: quarry.v1.CheckpointFile
-	(*CheckpointChunk)(nil),  // 14: quarry.v1.CheckpointChunk
-	(*Fact)(nil),             // 15: quarry.v1.Fact
-	(*MemberList)(nil),       // 16: quarry.v1.MemberList
-	(*StopwatchReading)(nil), // 17: quarry.v1.StopwatchReading
+	(*LeaderStored)(nil),     // 8: quarry.v1.LeaderStored
+	(*PackedMessages)(nil),   // 9: quarry.v1.PackedMessages
+	(*Fitness)(nil),          // 10: quarry.v1.Fitness
+	(*DeliverResponse)(nil),  // 11: quarry.v1.DeliverResponse
+	(*PeerStanding)(nil),     // 12: quarry.v1.PeerStanding
+	(*CheckpointOffer)(nil),  // 13: quarry.v1.CheckpointOffer
+	(*CheckpointFile)(nil),   // 14: quarry.v1.CheckpointFile
+	(*CheckpointChunk)(nil),  // 15: quarry.v1.CheckpointChunk
+	(*Fact)(nil),             // 16: quarry.v1.Fact
+	(*MemberList)(nil),       // 17: quarry.v1.MemberList
+	(*StopwatchReading)(nil), // 18: quarry.v1.StopwatchReading
 }
 var file_ledger_proto_depIdxs = []int32{
 	5,  // 0: quarry.v1.OverruleRequest.keep:type_name -> quarry.v1.LogPosition
 	5,  // 1: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
 	5,  // 2: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
-	15, // 3: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
+	16, // 3: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
 	5,  // 4: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
 	5,  // 5: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
-	16, // 6: quarry.v1.Attestation.members:type_name -> quarry.v1.MemberList
-	11, // 7: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	12, // 8: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	14, // 9: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	14, // 10: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	8,  // 11: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
-	9,  // 12: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
-	16, // 13: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	5,  // 14: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	5,  // 15: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
-	17, // 16: quarry.v1.PeerStanding.stopwatch:type_name -> quarry.v1.StopwatchReading
-	16, // 17: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	5,  // 18: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	13, // 19: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	7,  // 20: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	6,  // 21: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	2,  // 22: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
-	0,  // 23: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
-	10, // 24: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	6,  // 25: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	3,  // 26: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
-	1,  // 27: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 6: quarry.v1.Attestation.members:type_name -> quarry.v1.MemberList
+	12, // 7: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	13, // 8: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	15, // 9: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	15, // 10: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	9,  // 11: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
+	8,  // 12: quarry.v1.LedgerMessage.stored:type_name -> quarry.v1.LeaderStored
+	10, // 13: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	5,  // 14: quarry.v1.LeaderStored.last:type_name -> quarry.v1.LogPosition
+	17, // 15: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	5,  // 16: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	5,  // 17: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
+	18, // 18: quarry.v1.PeerStanding.stopwatch:type_name -> quarry.v1.StopwatchReading
+	17, // 19: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	5,  // 20: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	14, // 21: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	7,  // 22: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	6,  // 23: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	2,  // 24: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	0,  // 25: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
+	11, // 26: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	6,  // 27: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	3,  // 28: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	1,  // 29: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1537,6 +1613,7 @@ func file_ledger_proto_init() {
 		(*LedgerMessage_Want)(nil),
 		(*LedgerMessage_Chunk)(nil),
 		(*LedgerMessage_Packed)(nil),
+		(*LedgerMessage_Stored)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1544,7 +1621,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

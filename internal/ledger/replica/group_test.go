@@ -49,6 +49,7 @@ type group struct {
 	deaf      func(n *node, witness int) bool // its calls to that witness are lost
 	results   int
 	confirmed map[int]uint64 // each step's index
+	applied   map[int]uint64 // each step's index on the first node that applied it, if that is to last
 	leaders   map[uint64]*node
 }
 
@@ -191,6 +192,9 @@ func (n *node) Applied(outcomes []state.Outcome) {
 	for _, outcome := range outcomes {
 		if n.replica.Lead.Term() != 0 && outcome.Fact.GetStepSucceeded() != nil {
 			n.outstanding = append(n.outstanding, int(outcome.Fact.GetProposal()))
+		}
+		if number := int(outcome.Fact.GetProposal()); n.applied != nil && number > 0 && n.applied[number] == 0 {
+			n.applied[number] = outcome.Index
 		}
 	}
 }
@@ -421,6 +425,11 @@ func (g *group) converge() {
 	leader := g.leaderAmong(g.nodes)
 	leader.record(1)
 	g.run(20)
+	for number, index := range g.applied {
+		if leader.indexOf(number) != index {
+			g.Errorf("result %d was applied at %d, and is now at %d", number, index, leader.indexOf(number))
+		}
+	}
 	for _, n := range g.members() {
 		if lacked := n.lacks(); len(lacked) > 0 {
 			g.Errorf("node %d lacks the confirmed results %v", n.id, lacked)

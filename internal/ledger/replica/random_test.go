@@ -44,7 +44,7 @@ func (s *storm) strike() {
 	case 8, 9:
 		s.loseDisk(n, vfs.NewCrashableMem())
 	case 10:
-		if old := s.oldImages[n]; old != nil {
+		if old := s.oldImages[n]; old != nil && s.applied == nil {
 			s.loseDisk(n, old.CrashClone(vfs.CrashCloneCfg{}))
 		}
 	case 11:
@@ -103,7 +103,15 @@ func TestRandomFaults(t *testing.T) { runStorms(t, 1500, false) }
 
 func TestRandomFaultsWhileMembersChange(t *testing.T) { runStorms(t, 2500, true) }
 
-func runStorms(t *testing.T, ticks int, changing bool) {
+// Disks are lost here, but never unseen, so all that any node has applied must last.
+func TestRandomFaultsWhileHostsSeeCommitsForThemselves(t *testing.T) {
+	runStorms(t, 1000, true, func(g *group) {
+		g.applied = map[int]uint64{}
+		g.leaderAmong(g.nodes).postCells(g.nodes...)
+	})
+}
+
+func runStorms(t *testing.T, ticks int, changing bool, preparations ...func(*group)) {
 	if *seeds == 0 {
 		t.Fatal("a run of no seeds checks nothing")
 	}
@@ -118,6 +126,9 @@ func runStorms(t *testing.T, ticks int, changing bool) {
 			s.openWitness(0, s.witnessFS)
 			s.leaderAmong(s.nodes).record(1)
 			s.run(20)
+			for _, prepare := range preparations {
+				prepare(s.group)
+			}
 			s.unruly = true
 			for range ticks {
 				s.lost = slices.DeleteFunc(s.lost, func(n *node) bool { return n.synced() || n.retired() })

@@ -13,7 +13,11 @@ import (
 
 // advance does all that Raft asks for. Afterwards its log is on disk, and all that is committed is applied.
 func (r *Replica) advance() {
-	for r.Lead.submit(); !r.store.Failed() && r.node.HasReady(); r.Lead.submit() {
+	prompt := func() {
+		r.Lead.submit()
+		r.pairing.commit()
+	}
+	for prompt(); !r.store.Failed() && r.node.HasReady(); prompt() {
 		ready := r.node.Ready()
 		if !r.store.Fail(r.handle(ready)) {
 			r.node.Advance(ready)
@@ -82,6 +86,9 @@ func precede(committed, unsaved []*raftpb.Entry) bool {
 func (r *Replica) save(status raft.BasicStatus, entries []*raftpb.Entry) error {
 	if err := r.store.Log.Save(status.GetTerm(), status.GetVote(), entries); err != nil {
 		return err
+	}
+	if status.RaftState == raft.StateLeader && len(entries) > 0 {
+		r.pairing.tell()
 	}
 	return r.joining.noteSaved()
 }

@@ -30,6 +30,8 @@ func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 		r.receiveStanding(p, kind.Standing)
 	case *wire.LedgerMessage_Raft:
 		r.shield.receive(p, kind.Raft, raftlog.Identity(message.GetLedger()))
+	case *wire.LedgerMessage_Stored:
+		r.pairing.hear(p, kind.Stored)
 	case *wire.LedgerMessage_Offer:
 		if r.joining.gate.Joined() && !r.store.Log.Unrelated(raftlog.Identity(message.GetLedger())) {
 			r.catchUp.receiveOffer(from, kind.Offer)

@@ -17,6 +17,7 @@
 //	election.Timer  campaigns and hand-overs
 //	joining         package rejoin's gate, between a start and Raft
 //	shield          Raft's messages, in and out
+//	pairing         commits that a follower sees for itself
 //	catchUp         checkpoints, for a follower that the log cannot help
 //	Lead            a leader's proposals, barriers and tickets
 //	Changes         a leader's changes of members
@@ -124,6 +125,7 @@ type Replica struct {
 	Changes  *Changes
 	joining  *joining
 	shield   *shield
+	pairing  *pairing
 	catchUp  *catchUp
 	status   status
 
@@ -158,7 +160,10 @@ func (r *Replica) start() error {
 	r.Changes = &Changes{base: r.base, lead: r.Lead, election: r.Election}
 	r.joining = &joining{r.base, rejoin.New(r.store.Origin.HighWater(), r.random, r.group.Now.Duration(), r.attest), r.Election}
 	r.catchUp = newCatchUp(r.base)
-	r.shield = &shield{base: r.base, joining: r.joining, catchUp: r.catchUp, advance: r.advance, answered: map[uint64]bool{}}
+	r.pairing = &pairing{base: r.base}
+	r.shield = &shield{
+		base: r.base, joining: r.joining, catchUp: r.catchUp, pairing: r.pairing, advance: r.advance, answered: map[uint64]bool{},
+	}
 	r.status = status{caughtUp: raftnode.Never}
 	if err := errors.Join(checkpoint.RemoveSources(r.store.Disk), r.load()); err != nil {
 		return err

@@ -21,6 +21,7 @@ type shield struct {
 	*base
 	joining *joining
 	catchUp *catchUp
+	pairing *pairing
 	advance func() // has Raft finish its work
 
 	forkedIn uint64          // a term whose leader lacks an entry that this store has applied, or 0
@@ -109,6 +110,7 @@ func (s *shield) sendAll(messages []*raftpb.Message) {
 	for i, m := range messages {
 		switch to := m.GetTo(); {
 		case s.group.Find(to) == nil: // the stand-in of ResetProgress
+		case isOwnEcho(m):
 		case m.GetType() == raftpb.MsgSnap:
 			s.catchUp.wanted[to] = true
 		case !s.canWait(m, messages[i+1:]):
@@ -120,7 +122,8 @@ func (s *shield) sendAll(messages []*raftpb.Message) {
 
 // canWait reports whether a message only tells a follower what is committed. The next append
 // or heartbeat does that too, and sending it now would double the messages of a commit. But a cell answers its builds
-// only once its host has applied their results, so a host is told at once, unless an append follows.
+// only once its host has applied their results, so a host is told at once, unless an append follows, or it can see that
+// for itself.
 // After a heartbeat, such a message is also how Raft finds out that an append was lost.
 func (s *shield) canWait(m *raftpb.Message, following []*raftpb.Message) bool {
 	to := m.GetTo()
@@ -128,7 +131,8 @@ func (s *shield) canWait(m *raftpb.Message, following []*raftpb.Message) bool {
 		s.node.Progress(to).State != tracker.StateReplicate {
 		return false
 	}
-	return !s.store.State.HostsCell(s.group.Find(to).Name) || slices.ContainsFunc(following, func(m *raftpb.Message) bool {
+	p := s.group.Find(to)
+	return !s.store.State.HostsCell(p.Name) || s.pairing.spares(p) || slices.ContainsFunc(following, func(m *raftpb.Message) bool {
 		return m.GetTo() == to && m.GetType() == raftpb.MsgApp
 	})
 }
