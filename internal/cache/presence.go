@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -99,6 +100,7 @@ func (c *Client) ConfirmMissing(ctx context.Context, refs []content.Ref) error {
 // A scrutiny says which copies count.
 type scrutiny struct {
 	marked, verify, uploading bool
+	ahead                     bool // as in wire.HasRequest
 	// unread, if not nil, is told of each copy that cannot be read for now.
 	unread func(node string, digest content.Digest)
 	// early, if not nil, gets the digest of each copy whose stamp is earlier than the caller's terms call for.
@@ -146,8 +148,11 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			}
 			response, err := f.node.Has(ctx, &wire.HasRequest{
 				Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading,
-				Backdate: backdate, TellEarly: how.early != nil,
+				Backdate: backdate, TellEarly: how.early != nil, Ahead: how.ahead,
 			})
+			if errors.Is(err, chunk.ErrWriteOnce) {
+				err = errGateways
+			}
 			for _, i := range response.GetEarly() {
 				if how.early != nil && int(i) < len(f.Blobs) {
 					how.early.Store(batches[index][f.Blobs[i]].Digest, nil)
