@@ -87,11 +87,15 @@ func (l *Leader) hostsAmong(others []string) []string {
 	} else if !l.isLargeGroup() {
 		return append(others, l.config.Name) // last among equals
 	}
-	// Those that have cells keep the job. Voters get it first, since commits wait for them too.
-	members := l.config.Caches.members()
+	// Those that have cells keep the job, unless a move costs nothing. Voters get it first, since commits wait for
+	// them too, and since they can see a commit for themselves.
+	members, vote := l.config.Caches.members(), 1
+	if l.isIdle() {
+		vote = 2*len(l.cells.all) + 1
+	}
 	rank := func(name string) (rank int) {
 		if member := members.Find(trust.RoleScheduler, name); member != nil && member.State.Votes() {
-			rank = 1
+			rank = vote
 		}
 		return rank + 2*l.hostedBeside(-1, name)
 	}

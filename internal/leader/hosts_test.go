@@ -25,6 +25,7 @@ type divided struct {
 	evaluator *leader.Evaluator
 	memory    float64 // of the evaluator
 	unheard   []string
+	ready     bool // the cells have their builders
 	behind    uint64 // by which all fall further behind in each tick's two facts
 	lag       uint64
 }
@@ -63,7 +64,7 @@ func (d *divided) run(duration time.Duration) {
 		load := shard.Load{Applied: applied, Memory: d.memory}
 		d.Report(d.evaluator, unreadStream[*shard.Orders]{}, &shard.Report{Load: load})
 		for _, appointment := range d.begun {
-			summary := &message.Summary{Applied: applied, Peers: 1, Unheard: d.unheard}
+			summary := &message.Summary{Applied: applied, Peers: 1, Unheard: d.unheard, Ready: d.ready}
 			d.HearCell(appointment.Epoch, &message.Report{Summary: summary})
 		}
 		d.Tick()
@@ -100,6 +101,23 @@ func TestCellsThatGetOnStayUnderManyBuildsThoughLittleIsRecorded(t *testing.T) {
 		d.behind = 1
 		if d.run(20 * time.Second); d.hasReplaced() != replaced {
 			t.Errorf("under %d builds, two cells have had %d epochs", builds, len(d.begun))
+		}
+	}
+}
+
+func TestACellMovesFromANonVoterToAVoterOnlyWhileTheFarmIsIdle(t *testing.T) {
+	for builds, hosts := range map[int]string{0: "[a b c]", 1: "[a b]"} {
+		d := newDivided(t, builds)
+		d.ready, d.members.Schedulers = true, []cluster.Member{
+			{Name: "own"}, {Name: "a", State: cluster.NonVoting}, {Name: "b"}, {Name: "c"}, {Name: "d", State: cluster.NonVoting},
+		}
+		d.run(20 * time.Second)
+		var had []string
+		for _, appointment := range d.begun {
+			had = append(had, appointment.Host)
+		}
+		if fmt.Sprint(had) != hosts {
+			t.Errorf("under %d builds, the cells were on %v", builds, had)
 		}
 	}
 }
