@@ -3,6 +3,8 @@ package builder
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -20,18 +22,18 @@ func (b *builder) prefetch(ctx context.Context, prefetches []*wire.Prefetch) {
 		}
 		b.prefetching++
 		r.jobs.Go(func() {
-			inputs := wire.ToMounts(prefetch.GetInputs())
-			err := r.Prefetch(ctx, inputs)
-			b.update(func() {
-				if ctx.Err() == nil {
-					b.table.Prefetched(prefetch.GetSerial())
-				}
+			answer := sync.OnceFunc(func() {
+				b.update(func() {
+					if ctx.Err() == nil {
+						b.table.Prefetched(prefetch.GetSerial())
+					}
+				})
 			})
-			if err != nil {
-				slog.Debug("a prefetch failed", "error", err) // a lease will meet the error itself
-			} else {
-				r.ReadAhead(ctx, inputs) // which the leader need not wait for, since it takes nothing from the cache
+			inputs := wire.ToMounts(slices.Concat(prefetch.GetInputs(), prefetch.GetSkimmed()))
+			if err := r.Prefetch(ctx, inputs, wire.ToMounts(prefetch.GetSample()), answer); err != nil {
+				slog.Debug("a prefetch has ended early", "error", err) // a lease will meet any fault itself
 			}
+			answer()
 			b.update(func() { b.prefetching-- })
 		})
 	}

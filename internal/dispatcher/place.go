@@ -156,8 +156,12 @@ func (es *estimator) keepWarm(t *task) {
 func (es *estimator) sendPrefetches() {
 	for _, prefetch := range es.placer.Due() {
 		if b := es.Fleet.Named(prefetch.Builder.Name); b != nil {
+			advice := &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(prefetch.Inputs)}
+			if prefetch.Sample != nil { // a builder of 0.10 then fetches nothing
+				advice.Inputs, advice.Skimmed, advice.Sample = nil, advice.GetInputs(), wire.FromMounts(prefetch.Sample)
+			}
 			outbox := es.Fleet.Outbox(b)
-			outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(prefetch.Inputs)})
+			outbox.Prefetches = append(outbox.Prefetches, advice)
 		}
 	}
 }

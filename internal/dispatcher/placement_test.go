@@ -29,14 +29,18 @@ func (f *farm) warmUp(b *builder) { f.configure(b, "first", 0) }
 
 func (f *farm) configure(b *builder, commit string, staging time.Duration) {
 	f.submit(commit, "u", version("configure", commit))
-	report := success(f.take(b), "x")
+	f.send(b, f.configured(f.take(b), staging))
+	f.commit()
+	f.pass(time.Second)
+}
+
+func (f *farm) configured(lease *wire.Lease, staging time.Duration) *wire.Report {
+	report := success(lease, "x")
 	result := report.GetSuccess()
 	result.Sample = wire.FromMounts(f.sample)
 	result.InputFiles, result.InputBytes, result.Timing = 40_000, 300e6, &wire.Timing{Stage: staging.Microseconds(), Run: (8 * time.Second).Microseconds()}
 	result.Outputs = wire.FromOutputs([]content.Entry{{Name: "out", Node: content.Node{Ref: content.RefOf([]byte("x")), Kind: content.KindRecipe}}})
-	f.send(b, report)
-	f.commit()
-	f.pass(time.Second)
+	return report
 }
 
 // finishPrefetches has all builders do as they are told, turn by turn, and returns those that were told anything.
@@ -423,10 +427,20 @@ func TestAGeneratorWithAHabitSpreadsWithoutItsTree(t *testing.T) {
 		f.pass(3 * tick)
 	}
 	for _, b := range f.builders {
-		if len(b.running) > 2 || len(b.prefetches) > 0 {
-			t.Errorf("%s runs %d, and fetches %d trees", b.name, len(b.running), len(b.prefetches))
+		if len(b.running) > 2 || b.wholeTrees() > 0 {
+			t.Errorf("%s runs %d, and fetches %d trees", b.name, len(b.running), b.wholeTrees())
 		}
 	}
+}
+
+// wholeTrees counts the prefetches for which a builder of any release would fetch more than a habit.
+func (b *builder) wholeTrees() (count int) {
+	for _, prefetch := range b.prefetches {
+		if len(prefetch.GetInputs()) > 0 || !slices.Equal(wire.ToMounts(prefetch.GetSample()), habit) {
+			count++
+		}
+	}
+	return count
 }
 
 var habit = []content.Mount{{Path: step.ReadSetName, Node: content.File(content.Empty, false)}}
@@ -440,7 +454,7 @@ func (f *farm) configureOften() (bare, fetching int) {
 	}
 	leases := 0
 	for _, b := range f.builders {
-		fetching += len(b.prefetches)
+		fetching += b.wholeTrees()
 		for _, lease := range b.running {
 			if leases++; len(lease.GetSample()) == 0 {
 				bare++

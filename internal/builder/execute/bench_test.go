@@ -103,7 +103,7 @@ func BenchmarkWideFanIn(b *testing.B) {
 		parts[fmt.Sprintf("area%d/module%d/stamp", i%16, i)] = fmt.Sprint(i, strings.Repeat("x", 1<<20))
 	}
 	mounts := r.mounts(parts)
-	if err := r.Prefetch(b.Context(), mounts[1:]); err != nil {
+	if err := r.prefetch(mounts[1:]...); err != nil {
 		b.Fatal(err)
 	}
 	measure(b, r, func(int) []content.Mount { return slices.Clone(mounts) })
@@ -137,7 +137,7 @@ func BenchmarkStagingBesideAPrefetch(b *testing.B) {
 	for round := range b.N {
 		tree, done := r.mount("src", numbered(fmt.Sprint("tree", round, "-"), 40_000, 32)), make(chan error, 1)
 		began := time.Now()
-		go func() { done <- r.Prefetch(b.Context(), []content.Mount{tree}) }()
+		go func() { done <- r.prefetch(tree) }()
 		for ; len(done) == 0; steps++ {
 			time.Sleep(200 * time.Millisecond)
 			attempt, err := r.try(shell(": >out", "out"), r.mount("in", numbered(fmt.Sprint("step", steps, "-"), 300, 100)))

@@ -160,8 +160,9 @@ func (e *Executor) Image(system content.Digest) content.Digest {
 	return step.StampLimits(step.StampImage(system), e.sandbox.Traits())
 }
 
-// Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged.
-func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
+// Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged. sample is
+// that of their leases, if they have one. It may call fetched, once the rest of its work takes nothing from the cache.
+func (e *Executor) Prefetch(ctx context.Context, mounts, sample []content.Mount, fetched func()) error {
 	if err := validateInputs(mounts); err != nil {
 		return err
 	}
@@ -170,15 +171,11 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	if err != nil {
 		return err
 	}
-	return e.stager.Prefetch(ctx, inputs.Root)
-}
-
-// ReadAhead may follow a Prefetch that has succeeded. It spares a step with large inputs their first reading.
-func (e *Executor) ReadAhead(ctx context.Context, mounts []content.Mount) {
-	ctx = priority.With(ctx, priority.Background)
-	if inputs, err := e.trees.Load(ctx, mounts); err == nil {
-		e.stager.ReadAhead(ctx, inputs.Root)
+	readSet := e.readSetIn(ctx, sample)
+	if readSet == "" && len(sample) > 0 { // it may not be stored yet, and nobody has asked for the whole tree
+		return nil
 	}
+	return e.stager.Prefetch(ctx, inputs.Root, readSet, fetched)
 }
 
 // Kill ends the running steps, even if the sandbox is stuck. None can start afterwards.

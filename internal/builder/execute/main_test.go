@@ -194,6 +194,10 @@ func (r *rig) tryWith(hooks Hooks, command step.Command, inputs ...content.Mount
 	return attempt, err
 }
 
+func (r *rig) prefetch(inputs ...content.Mount) error {
+	return r.Prefetch(r.Context(), inputs, nil, func() {})
+}
+
 func (r *rig) output(command step.Command, inputs ...content.Mount) content.Node {
 	r.Helper()
 	attempt, err := r.try(command, inputs...)

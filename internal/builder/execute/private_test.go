@@ -95,7 +95,7 @@ func TestADamagedInputIsFetchedAgainOrElseTheRunIsVoid(t *testing.T) {
 				r := m.newRig(t, 1<<30)
 				tree["in"] = strings.Repeat("good", 50_000)
 				inputs := r.mounts(tree)
-				if err := r.Prefetch(t.Context(), inputs); err != nil || r.spoil() == 0 {
+				if err := r.prefetch(inputs...); err != nil || r.spoil() == 0 {
 					t.Fatalf("the cache lacks the input: %v", err)
 				}
 				if lost {

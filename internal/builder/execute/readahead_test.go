@@ -2,6 +2,7 @@ package execute
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,10 +28,9 @@ func TestAStepFindsInTheKernelWhatWasReadAheadForIt(t *testing.T) {
 		t.Run(string(m), func(t *testing.T) {
 			r := m.newRig(t, 1<<30)
 			booked := r.programs(10, "a")
-			if err := r.Prefetch(t.Context(), booked); err != nil {
+			if err := r.prefetch(booked...); err != nil {
 				t.Fatal(err)
 			}
-			r.ReadAhead(t.Context(), booked)
 			packs, _ := filepath.Glob(r.config.Dir + "/blobs/pack*")
 			for _, pack := range packs {
 				if err := os.Truncate(pack, 0); err != nil {
@@ -65,11 +65,40 @@ func TestAViewThatWasBeingReadAheadShowsTheNextTree(t *testing.T) {
 		own := func(text string) []content.Mount {
 			return append(r.mounts(files{"area0/own": fmt.Sprint(text, round)}), common...)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(round)*time.Millisecond)
-		r.ReadAhead(ctx, own("guessed"))
+		ctx, cancel := context.WithCancel(t.Context())
+		_ = r.Prefetch(ctx, own("guessed"), nil, func() { time.AfterFunc(time.Duration(round)*time.Millisecond, cancel) })
 		cancel()
 		if got, want := r.text(shell("cp area0/own out", "out"), own("real")...), fmt.Sprint("real", round); got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+// The step comes at any time from the end of the fetch on.
+func TestAStepTakesOverTheViewThatIsBeingReadAhead(t *testing.T) {
+	r := newRig(t, 1<<30)
+	if r.views == nil {
+		t.Skip("it takes /dev/fuse")
+	}
+	for round := range 6 {
+		common := r.programs(24, fmt.Sprint(round))
+		own := func(text string) []content.Mount { return append(r.mounts(files{"area0/own": text}), common...) }
+		guessed, fetched, ran, ended := own("guessed"), make(chan bool), make(chan bool), make(chan error)
+		go func() {
+			ended <- r.Prefetch(t.Context(), guessed, nil, func() {
+				if close(fetched); round == 0 {
+					<-ran
+				}
+			})
+		}()
+		<-fetched
+		time.Sleep(time.Duration(round) * time.Millisecond)
+		if got := r.text(shell("cat area*/* | tr -d x0-9 >out", "out"), own("real")...); got != "real" {
+			t.Errorf("got %q", got)
+		}
+		close(ran)
+		if err := <-ended; round == 0 && !errors.Is(err, context.Canceled) {
+			t.Errorf("it went on to fill a view after its step had come, and gave %v", err)
 		}
 	}
 }
@@ -82,12 +111,15 @@ func BenchmarkPackaging(b *testing.B) {
 			var reading, running time.Duration
 			for round := range b.N {
 				inputs := r.programs(330, fmt.Sprint(round, "-"))
-				if err := r.Prefetch(b.Context(), inputs); err != nil {
+				var began time.Time
+				ctx, cancel := context.WithCancel(b.Context())
+				err := r.Prefetch(ctx, inputs, nil, func() {
+					if began = time.Now(); !ahead {
+						cancel()
+					}
+				})
+				if cancel(); began.IsZero() {
 					b.Fatal(err)
-				}
-				began := time.Now()
-				if ahead {
-					r.ReadAhead(b.Context(), inputs)
 				}
 				ready := time.Now()
 				r.output(shell("cat area*/* >/dev/null; : >out", "out"), inputs...)

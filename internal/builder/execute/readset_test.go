@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -36,12 +37,15 @@ func newReadsAsBefore(t *testing.T, m mode, store content.Store) *readsAsBefore 
 	return h
 }
 
+func (h *readsAsBefore) inputs(which string) []content.Mount {
+	return h.mounts(files{"which": which, "usual": "as ever", "other": "news", "unread": unread()})
+}
+
 func (h *readsAsBefore) generate(which string, lost ...string) (*Attempt, error) {
 	command := shell(`echo '{"steps":{}}' >recipe; cat $(cat which) >out || echo no >out`, "out")
 	command.Outputs = append(command.Outputs, command.Outputs[0])
 	command.Outputs[1].Name, command.Outputs[1].Path, command.Outputs[1].Recipe = "recipe", "recipe", true
-	tree := files{"which": which, "usual": "as ever", "other": "news", "unread": unread()}
-	task := h.taskOf(command, h.mounts(tree))
+	task := h.taskOf(command, h.inputs(which))
 	for _, data := range lost {
 		h.store.Delete(content.Sum([]byte(data)))
 	}
@@ -87,6 +91,34 @@ func TestAGeneratorStartsWithItsReadSetInTheKernel(t *testing.T) {
 		}
 	}
 	h.expect("usual", "as ever")
+}
+
+func TestAPrefetchWithASampleTakesOnlyItsReadSet(t *testing.T) {
+	h := newReadsAsBefore(t, mode(*chosenMode), nil)
+	has := func(data string) bool { return h.blobs.Peek(content.RefOf([]byte(data)), nil, 0) }
+	unstored := []content.Mount{{Path: readSetName, Node: content.File(content.RefOf([]byte("usual\x00")), false)}}
+	for _, sample := range [][]content.Mount{unstored, h.sample} {
+		if err := h.Prefetch(t.Context(), h.inputs("usual"), sample, func() {}); err != nil || has(unread()) {
+			t.Fatalf("it fetched the whole tree, or gave %v", err)
+		}
+	}
+	if !has("as ever") || !strings.Contains(string(h.readSetOf("usual")), "usual\x00") {
+		t.Error("the read set has not been fetched, and read")
+	}
+}
+
+// readSetOf returns what the kernel has read of those inputs.
+func (h *readsAsBefore) readSetOf(which string) views.ReadSet {
+	inputs, err := h.trees.Load(h.Context(), h.inputs(which))
+	if err != nil {
+		h.Fatal(err)
+	}
+	view, err := h.views.Inputs(h.Context(), inputs.Root)
+	if err != nil {
+		h.Fatal(err)
+	}
+	defer view.Release()
+	return view.ReadSet()
 }
 
 func TestAGeneratorThatLeavesItsReadSetWhileTheCacheStallsRunsAgain(t *testing.T) {

@@ -252,7 +252,7 @@ func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
 func TestAPrefetchedTreeStagesANearbyOneWithoutItsFiles(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r, tree := m.newRig(t, 1<<30), numbered("d", 1100, 50)
-		if err := r.Prefetch(t.Context(), []content.Mount{r.mount("src", tree)}); err != nil {
+		if err := r.prefetch(r.mount("src", tree)); err != nil {
 			t.Fatal(err)
 		}
 		tree["d3/f150"] = "edited"

@@ -39,22 +39,3 @@ func (s *Stager) readAhead(ctx context.Context, view *views.View, readSet views.
 			s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, sandbox.Reading(r))
 	})
 }
-
-// ReadAhead follows Prefetch. It spares a later step the wait for those inputs that it has at the same paths.
-func (s *Stager) ReadAhead(ctx context.Context, inputs *trees.Tree) {
-	if s.Views == nil || !s.isReadWhole(inputs) || !s.Blobs.Fits(inputs.Files, inputs.Bytes) {
-		return
-	}
-	if s.readingAhead.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer s.readingAhead.Release(1)
-	view, err := s.Views.Inputs(ctx, inputs)
-	if err != nil {
-		return
-	}
-	defer view.Release()
-	if view.Await("") == nil {
-		s.readAhead(ctx, view, "", nil)
-	}
-}

@@ -46,7 +46,8 @@ type Stager struct {
 	Config
 	inputs, roots *shelf              // nil with FUSE. They are two, so that no run waits for room that it holds itself.
 	models        *memo.Table[[]byte] // the bytes with which kept copies are compared
-	readingAhead  *semaphore.Weighted
+	readingAhead  *semaphore.Weighted // one Prefetch at a time
+	expected      expectations
 }
 
 // A Request describes the files of one run.
@@ -132,7 +133,10 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	copies := r.Inputs
 	large := r.Inputs.Weight > mostCopiedEntries || r.Inputs.Bytes > mostCopiedBytes
 	if !s.NoOverlay && !r.Copied && (large || r.Overlay && r.Inputs.Weight > 0) {
-		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
+		serve := func() (*views.View, error) {
+			s.expected.fulfil(st.ctx, r.Inputs)
+			return s.Views.Inputs(st.ctx, r.Inputs)
+		}
 		if st.lower, err = st.show(r.Inputs, r.ReadSet, s.inputs, serve); err != nil {
 			return err
 		}
@@ -238,17 +242,6 @@ func (st *Stage) lowerView() *views.View {
 		}
 	}
 	return nil
-}
-
-// Prefetch fetches the inputs' files, so that staging inputs like them is quick, unless that would push out more than
-// it saves.
-func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Tree) error {
-	if !s.Blobs.Fits(inputs.Files, inputs.Bytes) {
-		return nil
-	}
-	hold := s.Blobs.Hold()
-	defer hold.Release()
-	return hold.FetchTree(ctx, inputs)
 }
 
 // Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made

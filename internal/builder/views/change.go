@@ -59,7 +59,7 @@ func (c *change) compare(dir *inode, tree *trees.Tree) {
 
 func isWorthKeeping(old, tree *trees.Tree) bool {
 	const fewEntries = 8
-	return old.Weight <= fewEntries || old.Weight > mostCounted || isNear(old, tree)
+	return old.Weight <= fewEntries || old.Weight > mostCounted || IsNear(old, tree)
 }
 
 func (s *Server) announce(c *change) {

@@ -92,7 +92,7 @@ func (s *Server) nearest(tree *trees.Tree) *top {
 		} else if t.holders > 0 || s.awaitsFetch(t) {
 			continue
 		}
-		if shared := t.tree.Sketch.Agreement(tree.Sketch); shared >= most && isNear(t.tree, tree) {
+		if shared := t.tree.Sketch.Agreement(tree.Sketch); shared >= most && IsNear(t.tree, tree) {
 			best, most = i, shared
 		}
 		if t.tree.Weight > mostCounted == (tree.Weight > mostCounted) {
@@ -115,7 +115,8 @@ func (s *Server) nearest(tree *trees.Tree) *top {
 	return t
 }
 
-func isNear(a, b *trees.Tree) bool { return 2*a.Sketch.Agreement(b.Sketch) > len(a.Sketch) }
+// IsNear reports whether a view of one tree is worth changing into a view of the other.
+func IsNear(a, b *trees.Tree) bool { return 2*a.Sketch.Agreement(b.Sketch) > len(a.Sketch) }
 
 func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
 	v := &View{server: s, top: t, tree: t.tree, host: host, hold: s.cache.Hold()}

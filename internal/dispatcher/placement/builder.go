@@ -43,8 +43,9 @@ type Builder struct {
 type prefetch struct {
 	serial      uint64
 	inputs      []content.Mount // nil once it is sent
-	missing     int64           // 0 unless the builder was fetching nothing else
-	sent, dueAt time.Duration   // when it was, and should end
+	sample      []content.Mount
+	missing     int64         // 0 unless the builder was fetching nothing else
+	sent, dueAt time.Duration // when it was, and should end
 }
 
 // Register makes a builder known.

@@ -222,7 +222,9 @@ type Run struct {
 	load       int64 // 0 once its slots are free
 	missing    int64 // 0 unless the builder was fetching nothing else
 	bulky      bool
-	seemedWarm bool // and the builder had nothing else to fetch or stage
+	seemedWarm bool     // and the builder had nothing else to fetch or stage
+	viewOf     *warmSet // or nil
+	number     int      // there
 }
 
 // Start notes that b was given s.
@@ -240,8 +242,12 @@ func (p *Placer) Start(s *Step, b *Builder) Run {
 	}
 	if set := s.lineage.warm; set != nil {
 		set.begin(p.now)
+		s.run = set.runs
 	}
-	s.heldBy(b)
+	if s.heldBy(b); s.lineage.warm != nil && s.Heavy() {
+		run.viewOf, run.number = s.lineage.warm, s.run
+		run.viewOf.members[0].inUse = true
+	}
 	return run
 }
 
@@ -254,6 +260,10 @@ func (r *Run) Release() {
 	if r.bulky {
 		r.builder.bulkyRuns--
 		r.bulky = false
+	}
+	if r.viewOf != nil {
+		r.viewOf.free(r.builder, r.number)
+		r.viewOf = nil
 	}
 }
 

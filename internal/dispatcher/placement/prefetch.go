@@ -20,11 +20,15 @@ type Prefetch struct {
 	Builder *Builder
 	Serial  uint64
 	Inputs  []content.Mount
+	Sample  []content.Mount // if it has a habit, beyond which nothing is to be fetched
 }
 
 func (p *Placer) prefetch(s *Step, b *Builder) {
 	p.serial++
 	planned := prefetch{serial: p.serial, inputs: s.inputs}
+	if s.lazy {
+		planned.sample = p.sampleOf(s.lineage)
+	}
 	missing, alone := p.expect(s, b)
 	if planned.dueAt, planned.sent = b.fetchedAt, p.now; alone {
 		planned.missing = missing
@@ -43,7 +47,7 @@ func (p *Placer) prefetch(s *Step, b *Builder) {
 func (p *Placer) send(b *Builder) {
 	for i := range b.prefetches {
 		if planned := &b.prefetches[i]; planned.inputs != nil {
-			p.due = append(p.due, Prefetch{b, planned.serial, planned.inputs})
+			p.due = append(p.due, Prefetch{b, planned.serial, planned.inputs, planned.sample})
 			planned.inputs, planned.sent = nil, p.now
 		}
 	}

@@ -17,8 +17,9 @@ const (
 	unknownWeight = 4 << 20
 	// heavyWeight is the weight from which a step may wait for a builder that has its inputs.
 	heavyWeight = 64 << 20
-	// A generator with a habit starts once a builder has what it read before: one part in lazyShare of its tree.
-	lazyShare = 64
+	// A generator with a habit starts once a builder has what it read before: that takes one part in lazyShare of the
+	// time for its tree.
+	lazyShare = 32
 	// maxRecent bounds the holders of a heavy set of directories that are candidates.
 	maxRecent = 32
 )
@@ -70,6 +71,7 @@ type Step struct {
 	large       int64  // the weight of files
 	small       int64  // and of the other files that it names
 	lazy        bool   // see lazyShare
+	run         int    // its number among those of its warm set, once it has started
 }
 
 // Describe looks up a step's inputs, which need not be all of them.
@@ -146,7 +148,7 @@ func (s *Step) missing(b *Builder) (weight int64) {
 	switch {
 	case s.directories != nil && s.directories.isOn(b):
 	case s.lineage.warm != nil && s.lazy:
-		weight += int64(float64(s.rest()/lazyShare) * s.lineage.warm.staleness(b))
+		weight += int64(float64(s.rest()/lazyShare) * s.lineage.warm.viewStaleness(b))
 	case s.lineage.warm != nil:
 		weight += int64(float64(s.rest()) * s.lineage.warm.staleness(b))
 	case !ranIt:

@@ -42,7 +42,8 @@ type warmSet struct {
 
 type member struct {
 	builder *Builder
-	runs    int // of the set, when the builder last got the inputs
+	runs    int  // of the set, when the builder last got the inputs
+	inUse   bool // a run has its view of those
 }
 
 // keepWarm returns the lineage's set, with b in it.
@@ -88,7 +89,7 @@ func (w *warmSet) touch(b *Builder) {
 		b.cool(len(b.warmFor) + 1 - maxWarmSets)
 		b.warmChanged = true
 	}
-	w.members, b.warmFor = slices.Insert(w.members, 0, member{b, w.runs}), append(b.warmFor, w)
+	w.members, b.warmFor = slices.Insert(w.members, 0, member{builder: b, runs: w.runs}), append(b.warmFor, w)
 }
 
 // keepOnly forgets every member but b.
@@ -118,7 +119,10 @@ func (b *Builder) cool(sets int) {
 // build waits for its generators, so one run of those is demand enough. pool has so many builders.
 func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits func(*Builder) bool) {
 	w := s.lineage.warm
-	if w == nil || s.lazy || s.directories == nil || s.rest() < heavyWeight || !w.generator && w.gap >= demandGap {
+	if w != nil && s.lazy {
+		p.keepStandbys(s, pool, builders, suits)
+		return
+	} else if w == nil || s.directories == nil || s.rest() < heavyWeight || !w.generator && w.gap >= demandGap {
 		return
 	}
 	least := min(2+builders/buildersPerWarm, builders)
