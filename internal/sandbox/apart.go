@@ -55,7 +55,7 @@ type swarmWatch struct {
 }
 
 func (s *swarms) watch(c *jail, r *request, held *holdups) *swarmWatch {
-	w := &swarmWatch{swarms: s, root: c.proc("root"), request: r, held: held, began: waits.Now(), looked: waits.Now()}
+	w := &swarmWatch{swarms: s, root: jailOf(c.procDir), request: r, held: held, began: waits.Now(), looked: waits.Now()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.running == nil {

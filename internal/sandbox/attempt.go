@@ -101,7 +101,7 @@ func (s *supervisor) attempt(c *jail, r *request, output, volume []int, builder 
 	var verdict reply
 	var decided bool
 	load := s.swarms.watch(c, r, held)
-	ending := termination{builder: builder, root: c.proc("root"), pids: c.proc("ns/pid")}
+	ending := termination{builder: builder, root: jailOf(c.procDir)}
 	mayGoOn := func() bool {
 		if ending.heed(); decided {
 			return false

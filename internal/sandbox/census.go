@@ -132,7 +132,7 @@ func (c *census) look() {
 	for _, inner := range processesIn(init + "/root" + stepRoot) {
 		pid, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), unix.NS_GET_TGID_FROM_PIDNS, uintptr(inner)) // from Linux 6.11
 		if errno != 0 {                                                                                                // the step's own /proc names no shield, and so cannot tell of a debugger
-			status, _ := os.ReadFile(init + "/root/proc/" + strconv.Itoa(inner) + "/status")
+			status, _ := os.ReadFile(jailOf(init+"/") + "/proc/" + strconv.Itoa(inner) + "/status")
 			c.stopped = c.stopped || isStopped(status)
 			continue
 		}

@@ -49,7 +49,7 @@ func (s *supervisor) watchHoldups(c *jail, r *request, volume []int, filter step
 		h.tracer = s.watchTracer(filter.hasSentinel)
 	}
 	if r.Lowered {
-		h.lowering = &lowering{root: h.init + "root"}
+		h.lowering = &lowering{root: jailOf(h.init)}
 	}
 	if strings.HasPrefix(r.Root, servedDir) || strings.HasPrefix(r.Lower, servedDir) {
 		h.views, h.pulses = s.views, append(h.pulses, s.views)
@@ -81,7 +81,7 @@ func (h *holdups) look() {
 	round := waits.Span{From: h.looked, To: waits.Now()}
 	h.lookAtServers(round)
 	if round.Length() >= leastGap/2 || slices.ContainsFunc(h.pulses, (*pulse).isLate) { // gaps may follow
-		h.idleSpans.look(h.init + "root")
+		h.idleSpans.look(jailOf(h.init))
 	}
 	if h.lowering != nil {
 		h.lowering.look()
@@ -157,11 +157,11 @@ func stillOpen(questions []*question, tally *waits.Tally) []*question {
 
 // blockedThreads counts the tracer as one, since it reads the step's files while a call waits for it.
 func (h *holdups) blockedThreads() map[string]int64 {
-	if awaitsExec(h.init) || awaitsExec(fmt.Sprint(h.init, "root/proc/1/task/", sentinelID, "/")) {
+	if awaitsExec(h.init) || awaitsExec(fmt.Sprint(jailOf(h.init), "/proc/1/task/", sentinelID, "/")) {
 		return nil // no program of the step has begun
 	}
 	blocked := map[string]int64{}
-	for t := range threadsIn(h.init + "root") {
+	for t := range threadsIn(jailOf(h.init)) {
 		if t.state == 'D' && !awaitsExec(t.dir) {
 			blocked[t.dir] = t.sleeps
 		}

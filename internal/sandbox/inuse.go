@@ -34,7 +34,7 @@ func (p Processes) Include(thread uint32) bool {
 // MayUse reports whether one has a file open or mapped whose inode number matches, or hides what it has.
 // It touches no file of theirs, so the FUSE server may call it.
 func (p Processes) MayUse(matches func(inode uint64) bool) bool {
-	root := fmt.Sprint("/proc/", p.init, "/root")
+	root := jailOf(fmt.Sprint("/proc/", p.init, "/"))
 	return slices.ContainsFunc(processesIn(root), func(pid int) bool {
 		inodes, err := inodesInUse(livingThread(root + "/proc/" + strconv.Itoa(pid)))
 		hasEnded := errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH)

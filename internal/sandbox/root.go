@@ -18,6 +18,7 @@ import (
 const (
 	stepRoot   = "/step"    // in a jail, what its step sees as /
 	sceneRoot  = "/scene"   // the same for a step with places
+	jailDir    = "/jail"    // in a jail, has its own proc: see jailOf
 	spaceDir   = "/space"   // in a jail, its tmpfs
 	queuesDir  = "/queues"  // in a jail, its POSIX message queues
 	servedDir  = "/served"  // the FUSE mount
@@ -244,7 +245,7 @@ func (g graft) attach(root string) error {
 func furnish(root string) error {
 	errs := []error{os.WriteFile(root+usersPath, nil, 0), os.Mkdir(root+closedDir, 0)}
 	dirs := []string{"/proc", "/dev/pts", stepRoot, sceneRoot, spaceDir, servedDir, shelfDir, systemDir + "/etc"}
-	dirs = append(dirs, queuesDir, emptyDir)
+	dirs = append(dirs, queuesDir, emptyDir, jailDir+"/proc")
 	for _, point := range mountPoints {
 		dirs = append(dirs, pointsDir+point, systemDir+point)
 	}

@@ -34,7 +34,7 @@ func planInit(config settings, socket, files int) *plan {
 		newCall("keep news of children", unix.SYS_RT_SIGPROCMASK, unix.SIG_BLOCK, pin(p, new(uint64(childSignal))), 0, 8),
 		// As from setarch, which changes what uname says.
 		newCall("drop the builder's personality", unix.SYS_PERSONALITY, 0),
-		p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"),
+		p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"), p.bind("/proc", jailDir+"/proc"),
 	)
 	loopback, _ := unix.NewIfreq("lo") // it fails only for a long name
 	loopback.SetUint16(unix.IFF_UP)

@@ -1,8 +1,7 @@
 package sandbox
 
 import (
-	"os"
-	"strconv"
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,9 +21,8 @@ func (l *line) terminate() {
 type termination struct {
 	builder *channel
 	root    string
-	pids    string // the link to the jail's namespace of processes
 	begun   bool
-	sent    bool
+	sent    bool // to some process. Until the step has one, each round tries again
 }
 
 // heed is called at each round. Every process gets the signal, since a shell would not pass it on to a test's runner.
@@ -33,30 +31,15 @@ func (t *termination) heed() {
 		return
 	}
 	t.begun = true
-	proc, err := os.Open(t.root + "/proc")
-	if err != nil {
-		return
-	}
-	defer proc.Close()
-	// Until init has changed its root, this lists other steps' processes too. The next round tries again.
-	var listed, own unix.Stat_t
-	if unix.Fstatat(int(proc.Fd()), "1/ns/pid", &listed, 0) != nil || unix.Stat(t.pids, &own) != nil ||
-		listed.Ino != own.Ino || listed.Dev != own.Dev {
-		return
-	}
-	t.sent = true
-	names, _ := proc.Readdirnames(0)
-	for _, name := range names {
-		if pid, err := strconv.Atoi(name); err != nil || pid == 1 {
-			continue
-		}
-		dir, err := unix.Openat(int(proc.Fd()), name, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	for _, pid := range processesIn(t.root) {
+		dir, err := unix.Open(fmt.Sprint(t.root, "/proc/", pid), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err != nil { // it has just ended
 			continue
 		}
 		_ = unix.PidfdSendSignal(dir, unix.SIGTERM, nil, 0)
 		_ = unix.PidfdSendSignal(dir, unix.SIGCONT, nil, 0) // a stopped process would not act on it
 		closeDescriptors(dir)
+		t.sent = true
 	}
 }
 

@@ -1,33 +1,61 @@
 package sandbox
 
 import (
-	"strings"
-	"sync/atomic"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
 	"testing"
-	"time"
 )
 
-func TestAStepThatTimesOutIsAskedToEndFirst(t *testing.T) {
-	const hang = `; warn "ready\n"; sleep 1 while 1`
-	f := start(t, Config{})
-	for name, script := range map[string]string{
-		"it succeeds":          `exec perl -e '$SIG{TERM} = sub { warn "hung\n"; exit 0 }` + hang + `'`,
-		"its shell dies first": `perl -e '$SIG{TERM} = sub { select undef, undef, undef, 0.3; die "hung\n" }` + hang + `'; :`,
-		"it goes on":           `exec perl -e '$SIG{TERM} = sub { warn "hung\n" }` + hang + `'`,
-	} {
-		var output strings.Builder
-		var ready atomic.Bool
-		spec := f.shell(script)
-		spec.Timeout, spec.Stalled = time.Millisecond, func() bool { return !ready.Load() }
-		spec.Output = cue(func(text string) {
-			output.WriteString(text)
-			ready.Store(true)
-		})
-		exit, err := f.Run(t.Context(), spec)
-		if must(t, err); exit.Ending != TimedOut || output.String() != "ready\nhung\n" {
-			t.Errorf("%s: the step %v, and printed %q", name, exit, output.String())
-		}
-		spec.Space.Release()
-		f.expect(f.shell("sleep 0.2; echo next"), "next")
+func TestAStepThatIsAskedToEndBeforeItsStartGetsItsSignalLater(t *testing.T) {
+	builder, socket, err := newChannel()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release(builder)
+	supervisor, err := openChannel(socket)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release(supervisor)
+	ending := termination{builder: supervisor, root: t.TempDir()}
+	if err := os.Mkdir(ending.root+"/proc", 0o755); err != nil {
+		t.Fatal(err)
+	}
+	builder.hangUp()
+	ending.heed()
+
+	step := exec.CommandContext(t.Context(), "sleep", "600")
+	if err := step.Start(); err != nil {
+		t.Fatal(err)
+	} else if err := os.Symlink(fmt.Sprint("/proc/", step.Process.Pid), ending.root+"/proc/2"); err != nil {
+		t.Fatal(err)
+	}
+	ending.heed()
+	_ = step.Process.Kill() // which does not replace the signal that it is dying of
+	_ = step.Wait()
+	if signal := step.ProcessState.Sys().(syscall.WaitStatus).Signal(); signal != syscall.SIGTERM {
+		t.Errorf("it was ended by %v", signal)
+	}
+}
+
+// The supervisor has the mounts that each init begins with.
+func TestAJailThatIsNotYetFurnishedListsNoProcess(t *testing.T) {
+	box := start(t, Config{})
+	init := fmt.Sprint("/proc/", box.supervisor.Pid, "/")
+	if _, err := os.ReadDir(jailOf(init) + "/proc"); err != nil {
+		t.Fatal(err)
+	}
+	space, err := box.NewSpace(false) // so that there is another jail's init to list
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer space.Release()
+	if len(processesIn(init+"root")) == 0 {
+		t.Fatal("the supervisor sees no process")
+	}
+	if pids := processesIn(jailOf(init)); len(pids) > 0 {
+		t.Errorf("it would signal, lower and judge the processes %v", pids)
 	}
 }

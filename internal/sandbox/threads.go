@@ -14,6 +14,10 @@ type thread struct {
 	sleeps int64  // how often it has gone to sleep
 }
 
+// jailOf takes an init's directory, with a final slash, and returns a root whose proc lists only its jail's processes.
+// That is empty until init has mounted it. Init's own /proc is the supervisor's until then, and lists all steps.
+func jailOf(init string) string { return init + "root" + jailDir }
+
 // threadsIn yields those of the step with that root.
 func threadsIn(root string) iter.Seq[thread] {
 	return func(yield func(thread) bool) {

@@ -14,6 +14,6 @@
 
 **Cost.** Two calls of `stat` for each step that is asked to end.
 
-**Not looked into.** The watchdog and the census list processes by the same path. They only read, but could count other steps' processes in that moment.
+**Later.** The list was of that builder's steps, and not of the whole machine. Others read it too, so [another fix](new-jail-lists-other-steps.md) has replaced this one.
 
 **Test.** `TestAStepThatTimesOutAsItStartsEndsNoOther`.
