@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A generator with a habit fetches little, but its builder must list anew each directory that has changed since its last
-// view, and a view serves one run at a time. Where dozens run at once, a builder that comes free is dozens of commits
-// behind. So each run has another builder prepare a view of its tree, and stand by for the next.
+// A generator with a habit fetches little, but its builder must list anew each directory that has changed since its
+// last view, and a view serves one run at a time. Where dozens run at once, a builder that comes free is dozens of
+// commits behind. So each run has another builder prepare a view of its tree, and stand by for the next.
 // See journal/standing-by.md.
 const (
 	// Filling a new view takes viewShare of a cold builder's time. So does catching up with relistedAfter runs.

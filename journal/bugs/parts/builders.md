@@ -107,4 +107,4 @@
 | [An endless URL failed fetches that had a sound one](../endless-url-fills-the-disk.md) | A download stops before the disk is full. |
 | [A builder's pause counts towards a fetch's timeout](../pause-times-a-fetch-out.md) | open |
 | [A step that timed out as it started sent SIGTERM to other steps](../timeout-ends-other-steps.md) | The supervisor first checks that it lists the processes of its own jail. |
-| [A new jail's watchers could take other steps' processes for its own](new-jail-lists-other-steps.md) | They list a directory that is empty until the jail has its own `/proc`. |
+| [A new jail's watchers could take other steps' processes for its own](../new-jail-lists-other-steps.md) | They list a directory that is empty until the jail has its own `/proc`. |
