@@ -76,10 +76,12 @@ func (s *Store) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
 
 // Sizes implements content.Store.
 func (s *Store) Sizes(ctx context.Context, digests []content.Digest) ([]int64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	sizes := make([]int64, len(digests))
 	for i, digest := range digests {
 		sizes[i] = -1
-		if data, ok := s.Get(digest); ok {
+		if data, ok := s.blobs[digest]; ok || digest == content.Empty.Digest {
 			sizes[i] = int64(len(data))
 		}
 	}

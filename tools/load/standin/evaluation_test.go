@@ -3,6 +3,9 @@ package standin
 import (
 	"context"
 	"iter"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"testing"
 	"time"
@@ -19,19 +22,19 @@ import (
 
 // A day is a farm with slots for all, whose time passes only while no build evaluates.
 type day struct {
-	b         *testing.B
-	store     contenttest.Store
-	toolchain *Toolchain
-	memo      *evaluator.Memo
-	trace     map[step.ID]*step.Entry
-	runs      map[step.ID]*execution
-	due       map[int][]*execution // by tick
-	now       int
-	index     uint64
-	open      []*build
+	b           *testing.B
+	store       contenttest.Store
+	toolchain   *Toolchain
+	memo        *evaluator.Memo
+	trace       map[step.ID]*step.Entry
+	runs        map[step.ID]*execution
+	due         map[int][]*execution // by tick
+	tick        time.Duration
+	now         int
+	collectedAt uint64
+	index       uint64
+	open        []*build
 }
-
-const tick = 50 * time.Millisecond
 
 type execution struct {
 	answer  *step.Answer
@@ -57,21 +60,32 @@ type build struct {
 	took, toFirstWant time.Duration // the second begins with configure's result
 	configured        time.Duration
 	alone, inherited  int
+	wakes             int
+	allocated         uint64
 }
 
-// BenchmarkEvaluatingADay times the evaluator alone, on one processor, over the commits of a Day at 4 builds a second.
+// BenchmarkEvaluatingADay times the evaluator alone over the commits of a Day. At 40 builds a second, every build
+// inherits a rebuild. Run it with -cpu 1. Its times leave out collecting garbage.
 func BenchmarkEvaluatingADay(b *testing.B) {
-	const builds, lag, ticksPerBuild, some, many = 200, 20, 5, 1000, 10_000
+	b.Run("4-a-second", func(b *testing.B) { evaluateDay(b, 20, 0.3, 250*time.Millisecond, 50*time.Millisecond) })
+	b.Run("40-a-second", func(b *testing.B) { evaluateDay(b, 100, 0.1, 25*time.Millisecond, 25*time.Millisecond) })
+	b.Run("whole-rebuilds", func(b *testing.B) { evaluateDay(b, 10, 1, 50*time.Millisecond, 50*time.Millisecond) })
+}
+
+func evaluateDay(b *testing.B, lag int, timeScale float64, gap, tick time.Duration) {
+	const builds, some, many = 150, 1000, 10_000
 	repo := fakerepo.New(fakerepo.Options{
-		Settings: plan.Settings{Seed: 5, TimeScale: 0.3, OutputScale: 1, ConfigureScale: 0.3, PackageScale: 1},
+		Settings: plan.Settings{Seed: 5, TimeScale: timeScale, OutputScale: 1, ConfigureScale: min(timeScale, 0.3), PackageScale: 1},
 		Steps:    40_000, SourceScale: 0.05,
 	})
-	d := &day{b: b}
+	d := &day{b: b, tick: tick}
 	d.toolchain = NewToolchain(&d.store)
 	sources, err := NewSources(b.Context(), repo, d.toolchain)
 	d.check(err)
-	commits, err := sources.Store(b.Context(), append([]fakerepo.Commit{nil}, repo.History(builds, lag)...))
+	history := repo.History(lag+builds, lag) // the trunk moves only from the lag on
+	commits, err := sources.Store(b.Context(), append([]fakerepo.Commit{nil}, history...))
 	d.check(err)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for b.Loop() {
 		d.memo, d.trace = evaluator.NewMemo(2<<30), map[step.ID]*step.Entry{}
 		d.runs, d.due = map[step.ID]*execution{}, map[int][]*execution{}
@@ -80,32 +94,54 @@ func BenchmarkEvaluatingADay(b *testing.B) {
 			d.pass()
 		}
 		var all []*build
-		for i := 0; len(all) < builds || len(d.open) > 0; i++ {
-			if i%ticksPerBuild == 0 && len(all) < builds {
+		for i := 0; len(all) < len(history) || len(d.open) > 0; i++ {
+			if i%int(gap/tick) == 0 && len(all) < len(history) {
 				all = append(all, d.submit(commits[1+len(all)]))
+				if len(all) == len(history) {
+					b.Logf("%d builds are open, and %d MB are live", len(d.open), liveBytes()/1e6)
+				}
 			}
 			d.pass()
 		}
 		report := func(name string, is func(*build) bool) {
 			var took, toFirstWant []time.Duration
-			var sum time.Duration
-			for _, each := range all {
+			var sum build
+			for _, each := range all[lag:] {
 				if is(each) {
-					took, sum = append(took, each.took), sum+each.took
-					toFirstWant = append(toFirstWant, each.toFirstWant)
+					took, toFirstWant = append(took, each.took), append(toFirstWant, each.toFirstWant)
+					sum.took, sum.wakes, sum.allocated = sum.took+each.took, sum.wakes+each.wakes, sum.allocated+each.allocated
+					sum.alone, sum.inherited = sum.alone+each.alone, sum.inherited+each.inherited
 				}
 			}
-			b.Logf("%3d %s: mean %.1f ms, median %.1f; median to the first want %.1f", len(took), name,
-				1000*sum.Seconds()/float64(len(took)), median(took), median(toFirstWant))
+			if n := len(took); n > 0 {
+				b.Logf("%3d %s: mean %.1f ms, median %.1f, to the first want %.1f; %.1f MB, %d wakes, %d wants alone, %d in groups",
+					n, name, 1000*sum.took.Seconds()/float64(n), median(took), median(toFirstWant),
+					float64(sum.allocated)/1e6/float64(n), sum.wakes/n, sum.alone/n, sum.inherited/n)
+			}
 		}
 		report("begin a rebuild", func(each *build) bool { return each.alone >= many })
+		report("inherit one", func(each *build) bool { return each.alone < many && each.alone+each.inherited >= many })
 		report("inherit the end of one", func(each *build) bool {
-			return each.alone < many && each.alone+each.inherited >= some
+			return each.alone+each.inherited < many && each.alone+each.inherited >= some
 		})
 		report("others", func(each *build) bool { return each.alone+each.inherited < some })
 		report("in all", func(*build) bool { return true })
 	}
 }
+
+func allocatedBytes() uint64 {
+	metrics.Read(allocations)
+	return allocations[0].Value.Uint64()
+}
+
+func liveBytes() uint64 {
+	runtime.GC()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return live[0].Value.Uint64()
+}
+
+var allocations = []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 
 func median(times []time.Duration) (milliseconds float64) {
 	slices.Sort(times)
@@ -143,7 +179,11 @@ func (d *day) submit(commit Commit) *build {
 
 // pass ends the steps of one tick, and lets all builds come to rest.
 func (d *day) pass() {
-	d.now++
+	const garbageBytes = 512 << 20
+	if d.now++; allocatedBytes()-d.collectedAt > garbageBytes { // here, so that it falls on no build's time
+		runtime.GC()
+		d.collectedAt = allocatedBytes()
+	}
 	for _, r := range d.due[d.now] {
 		d.index++
 		r.answer.Entry.Index, d.trace[r.answer.ID] = d.index, r.answer.Entry
@@ -158,9 +198,10 @@ func (d *day) pass() {
 			if b.configured == 0 && len(b.news.Answers) > 0 {
 				b.configured = b.took
 			}
-			began := time.Now()
+			before, began := allocatedBytes(), time.Now()
 			b.resume()
-			if b.took += time.Since(began); b.toFirstWant == 0 && b.configured > 0 && len(b.wants)+len(b.groups) > 0 {
+			b.took += time.Since(began)
+			if b.allocated += allocatedBytes() - before; b.toFirstWant == 0 && b.configured > 0 && len(b.wants)+len(b.groups) > 0 {
 				b.toFirstWant = b.took - b.configured
 			}
 			b.dispatch()
@@ -204,7 +245,7 @@ func (d *day) join(task *step.Task, w waiter) {
 		d.check(err)
 		entry := &step.Entry{ID: task.ID, Outputs: result.Outputs, Recorded: time.Time{}.Add(result.Takes)}
 		r = &execution{answer: &step.Answer{ID: task.ID, Entry: entry}}
-		at := d.now + 1 + int(result.Takes/tick)
+		at := d.now + 1 + int(result.Takes/d.tick)
 		d.runs[task.ID], d.due[at] = r, append(d.due[at], r)
 	}
 	r.waiters = append(r.waiters, w)
@@ -231,7 +272,7 @@ func (b *build) WantGroups(groups []step.GroupWant) {
 }
 
 func (b *build) Await(context.Context, evaluator.Progress, bool) (news evaluator.News, _ error) {
-	b.resting = true
+	b.resting, b.wakes = true, b.wakes+1
 	b.yield(struct{}{})
 	news, b.news, b.resting = b.news, news, false
 	return news, nil
