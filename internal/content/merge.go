@@ -75,6 +75,22 @@ func MergeWithin(entries int, mounts []Mount, directories Directories) (Node, []
 	return root, m.made, nil
 }
 
+// A Splice says that a directory was made of a far larger one, by laying some entries over those of the same names.
+type Splice struct {
+	Base    *Directory
+	Changes []Entry // sorted by name; some may be as in Base
+}
+
+// MergeSplicing is Merge that also says how it came to those of the directories that it made by a Splice.
+func MergeSplicing(mounts []Mount, directories Directories) (Node, []*Directory, map[*Directory]Splice, error) {
+	m := merger{limit: MaxMergeEntries, directories: directories, keeps: true, splices: map[*Directory]Splice{}}
+	root, err := m.mergeMounts(mounts)
+	if err != nil {
+		return Node{}, nil, nil, err
+	}
+	return root, m.made, m.splices, nil
+}
+
 // MergeRoot is MergeWithin for those who need only the root. In place of the
 // directories it returns their size in all, and as a rule it allocates nothing.
 func MergeRoot(entries int, mounts []Mount, directories Directories) (root Node, madeBytes int64, err error) {
@@ -88,6 +104,7 @@ type merger struct {
 	directories Directories
 	keeps       bool // what it makes
 	made        []*Directory
+	splices     map[*Directory]Splice // nil if nobody asks
 	madeBytes   int64
 	missing     []Ref
 	work, limit int
@@ -219,7 +236,10 @@ func (m *merger) makeDirectory(base *Directory, entries []Entry) (Node, error) {
 	if m.madeBytes += ref.Size; m.keeps && base == nil {
 		m.made = append(m.made, &Directory{ref, slices.Clone(entries)})
 	} else if m.keeps {
-		m.made = append(m.made, &Directory{ref, entriesWith(base.Entries, entries)})
+		made := &Directory{ref, entriesWith(base.Entries, entries)}
+		if m.made = append(m.made, made); m.splices != nil {
+			m.splices[made] = Splice{base, slices.Clone(entries)}
+		}
 	}
 	return Node{Ref: ref, Kind: KindDirectory}, nil
 }

@@ -115,14 +115,20 @@ func (in *Inputs) Directory(ref content.Ref) *content.Directory {
 
 func (in *Inputs) merge(mounts []content.Mount) (*Tree, []*content.Directory, error) {
 	known := in.load.trees
-	root, merged, err := content.Merge(mounts, in.Directory)
+	root, merged, splices, err := content.MergeSplicing(mounts, in.Directory)
 	if errors.Is(err, content.ErrMergeTooLarge) {
 		return nil, nil, step.Fail(step.LimitExceeded, "%v", err)
 	} else if err != nil {
 		return nil, nil, step.Fail(step.InputConflict, "%v", err)
 	}
+	subtree := func(ref content.Ref) (*Tree, error) { return known[ref], nil }
 	for _, directory := range merged {
-		tree, err := Assemble(directory, func(ref content.Ref) (*Tree, error) { return known[ref], nil })
+		var tree *Tree
+		if splice, spliced := splices[directory]; spliced {
+			tree, err = known[splice.Base.Ref].vary(directory, splice.Changes, subtree)
+		} else {
+			tree, err = Assemble(directory, subtree)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

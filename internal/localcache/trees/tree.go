@@ -51,6 +51,7 @@ type Tree struct {
 	Sketch   Sketch
 
 	longestPath int
+	variant     *variant // may be nil
 }
 
 // Empty is the tree of the empty directory.
@@ -96,24 +97,36 @@ func Assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, er
 		t.Sketch[i] = math.MaxUint32
 	}
 	for i := range directory.Entries {
-		entry := &directory.Entries[i]
-		if err := checkEntry(entry); err != nil {
+		if err := t.count(i, subtree); err != nil {
 			return nil, err
 		}
-		t.Weight++
-		if entry.Kind != content.KindDirectory {
-			t.Files, t.Bytes = t.Files+1, t.Bytes+entry.Size
-			t.include(sketchOf(entry), len(entry.Name))
-			continue
-		}
-		child, err := subtree(entry.Ref)
-		if err != nil {
-			return nil, err
-		}
-		t.Children[i] = child
-		t.Weight, t.Files, t.Bytes = t.Weight+child.Weight, t.Files+child.Files, t.Bytes+child.Bytes
-		t.include(child.Sketch, len(entry.Name)+1+child.longestPath)
 	}
+	return t.withinLimits()
+}
+
+// count takes the entry at a place into the tree's totals.
+func (t *Tree) count(i int, subtree func(content.Ref) (*Tree, error)) error {
+	entry := &t.Entries[i]
+	if err := checkEntry(entry); err != nil {
+		return err
+	}
+	t.Weight++
+	if entry.Kind != content.KindDirectory {
+		t.Files, t.Bytes = t.Files+1, t.Bytes+entry.Size
+		t.include(sketchOf(entry), len(entry.Name))
+		return nil
+	}
+	child, err := subtree(entry.Ref)
+	if err != nil {
+		return err
+	}
+	t.Children[i] = child
+	t.Weight, t.Files, t.Bytes = t.Weight+child.Weight, t.Files+child.Files, t.Bytes+child.Bytes
+	t.include(child.Sketch, len(entry.Name)+1+child.longestPath)
+	return nil
+}
+
+func (t *Tree) withinLimits() (*Tree, error) {
 	switch {
 	case t.Weight > MaxEntries:
 		return nil, errPast(MaxEntries, "files and directories")
