@@ -1,8 +1,6 @@
 package graph
 
 import (
-	"cmp"
-	"container/heap"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -17,7 +15,7 @@ import (
 // An identity is a hash of the whole merged tree, which costs far more than a visit. After an edit to a core header,
 // free slots take 30,000 wants as they come, and the longest step must not come last. So steps that need a new identity
 // wait until the walk is over. They are then identified in batches that grow, the longest remaining path first, each
-// batch on several processors.
+// batch on several processors: see unidentified.go.
 // Only a light step whose duration is unknown gains nothing by that, and is identified at once.
 const (
 	firstBatch      = 64
@@ -37,36 +35,6 @@ type identifier struct {
 	*ground
 	nodes  *nodes
 	merger *merger
-}
-
-// unidentified is a heap of steps whose inputs are known.
-type unidentified struct {
-	jobs   []*identification
-	serial int
-	batch  int // the size of the last
-	edited int // jobs: see isEdited
-}
-
-func (u *unidentified) Len() int      { return len(u.jobs) }
-func (u *unidentified) Swap(i, j int) { u.jobs[i], u.jobs[j] = u.jobs[j], u.jobs[i] }
-
-func (u *unidentified) Push(job any) {
-	if u.jobs = append(u.jobs, job.(*identification)); job.(*identification).edited {
-		u.edited++
-	}
-}
-
-func (u *unidentified) Less(i, j int) bool {
-	a, b := u.jobs[i], u.jobs[j]
-	return cmp.Or(cmp.Compare(b.remaining, a.remaining), cmp.Compare(a.serial, b.serial)) < 0
-}
-
-func (u *unidentified) Pop() any {
-	last := u.jobs[len(u.jobs)-1]
-	if u.jobs = slices.Delete(u.jobs, len(u.jobs)-1, len(u.jobs)); last.edited {
-		u.edited--
-	}
-	return last
 }
 
 // An identification finds the resolution of a step with a command. It touches nothing of the graph.
@@ -103,10 +71,8 @@ func (d *identifier) identify(n *node, page *Page, inputs []*content.Node) *reso
 		}
 	}
 	d.noteUnidentified(n, page, inputs)
-	u := &d.turn.unidentified
-	u.serial++
-	heap.Push(u, &identification{
-		remaining: d.nodes.pathToEnd(n), serial: u.serial, edited: d.isEdited(n),
+	d.turn.unidentified.add(&identification{
+		remaining: d.nodes.pathToEnd(n), edited: d.isEdited(n),
 		node: n, page: page, inputs: slices.Clone(inputs), image: d.turn.image,
 	})
 	return nil
@@ -146,7 +112,7 @@ func (rs *resolver) identifyBatch() (full bool) {
 	u, work := &rs.turn.unidentified, 0
 	var jobs []*identification
 	for size := max(firstBatch, 2*u.batch); u.Len() > 0 && !full; {
-		job := heap.Pop(u).(*identification)
+		job := u.take()
 		if visit := job.page.visits[job.node.at.index].Load(); visit.had(job.inputs) && visit.resolution.image == job.image {
 			rs.resolveAs(job.node, job.page, visit, nil) // another build has come to it meanwhile
 			work += resolveWork + mergeWork
@@ -160,7 +126,7 @@ func (rs *resolver) identifyBatch() (full bool) {
 	u.batch, rs.turn.budget = len(jobs), rs.turn.budget-work
 	done := rs.identifier.runJobs(jobs, min(1+work/workPerWorker, maxWorkers))
 	for _, job := range jobs[done:] {
-		heap.Push(u, job)
+		u.putBack(job)
 	}
 	for _, job := range jobs[:done] {
 		if n := job.node; errors.Is(job.err, content.ErrMergeTooLarge) {
