@@ -157,8 +157,8 @@ type Build struct {
 	keeper  *retain.Keeper
 	images  map[string]content.Digest // the latest that it has heard of
 
-	lookedUpAt  uint64 // a ledger index from before the trace was asked about the graph's asks and searches
-	ranAtAnswer int    // the length of the graph's Ran after the last answers; all beyond that are hits
+	lookedUpAt  uint64        // a ledger index from before the trace was asked about the graph's asks and searches
+	ranAtAnswer graph.RanMark // after the last answers; all steps that it has counted since are hits
 
 	checked  map[step.ID]bool        // identities that have run for a check
 	compared map[step.ID]step.ID     // the entries of other identities that reruns are under way for
@@ -245,7 +245,7 @@ func (b *Build) conclude(ctx context.Context) (Result, error) {
 		return Result{}, err
 	default:
 		result.Outputs, result.Audits = b.graph.Outputs, b.graph.Resolver.Audits()
-		result.Ran = b.graph.Ran
+		result.Ran = b.graph.RanSince(graph.RanMark{})
 	}
 	return result, nil
 }
@@ -458,10 +458,12 @@ func (b *Build) want(ask *graph.Ask) step.Want {
 }
 
 func (b *Build) await(ctx context.Context, stated bool) error {
-	if ran := b.graph.Ran; len(ran) > b.ranAtAnswer && b.RanElsewhere != nil && !b.request.Check {
-		b.RanElsewhere(ran[b.ranAtAnswer:])
+	if b.RanElsewhere != nil && !b.request.Check {
+		if ran := b.graph.RanSince(b.ranAtAnswer); len(ran) > 0 {
+			b.RanElsewhere(ran)
+		}
 	}
-	defer func() { b.ranAtAnswer = len(b.graph.Ran) }()
+	defer func() { b.ranAtAnswer = b.graph.RanMark() }()
 	news, err := b.world.Await(ctx, Progress(b.graph.Progress()), stated)
 	if err != nil {
 		return err

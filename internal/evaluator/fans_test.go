@@ -33,7 +33,18 @@ func checkCounts(t *testing.T, b *build, want model.Expectation) {
 	if plain.finish(); again.result.Progress != b.result.Progress {
 		t.Fatalf("it counted %+v, and %+v with no memory", b.result.Progress, again.result.Progress)
 	}
+	if got, want := namesOfRan(b.result), namesOfRan(again.result); !slices.Equal(got, want) || len(got) != b.result.Progress.Ran {
+		t.Fatalf("it listed %d runs of %d, and %d with no memory, or other ones", len(got), b.result.Progress.Ran, len(want))
+	}
 	checkListing(t, b, want)
+}
+
+func namesOfRan(result *evaluator.Result) (names []string) {
+	for _, ran := range result.Ran {
+		names = append(names, ran.Name+" "+ran.Entry.ID.Hex())
+	}
+	slices.Sort(names)
+	return names
 }
 
 func TestBuildsThatShareFansMatchTheInterpreter(t *testing.T) {

@@ -65,6 +65,7 @@ func (k *walker) noteHits(f *fan, in *instance, p *pageState) {
 
 // takeHits finishes the members that the graph has not come to otherwise, and puts what they give in their places.
 func (k *walker) takeHits(f *fan, h *fanHits, in *instance, p *pageState, given *[step.GroupSize]*content.Node) {
+	var ran step.Mask
 	for i := range f.members {
 		m, hit := &f.members[i], &h.hits[i]
 		place := in.pages[m.at.page].start + int32(m.at.index)
@@ -75,10 +76,11 @@ func (k *walker) takeHits(f *fan, h *fanHits, in *instance, p *pageState, given 
 		k.progress.Total++
 		k.nodes.resultBytes += resolutionBytes
 		if hit.index > k.config.AcceptedIndex {
-			k.resolver.countRun(m.name, hit.result)
+			ran |= 1 << i
 		} else {
 			k.progress.Cached++
 		}
 	}
-	k.working.used = true
+	k.ran.addMembers(in, f, ran)
+	k.progress.Ran, k.working.used = k.progress.Ran+ran.Len(), true
 }

@@ -96,7 +96,6 @@ type ground struct {
 	Needs
 	Outputs  []content.Entry // not nil once the build has them all
 	Reported []*step.Entry   // those that it has used, and that have reports
-	Ran      []step.Ran      // the steps that its Progress counts as having run
 
 	config   Config
 	memo     *Memo
@@ -105,6 +104,7 @@ type ground struct {
 	charged  int64  // the memory of its instances, and of the shared things that it was the first to need
 	failures failures
 	progress Progress
+	ran      ranSteps
 	turn     turn
 
 	following following

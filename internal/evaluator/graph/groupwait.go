@@ -31,6 +31,7 @@ type groupWait struct {
 	shared *sharedGroup
 	node   *node
 	open   step.Mask
+	ran    step.Mask  // see ranMembers
 	next   *groupWait // for the same group
 }
 
@@ -86,9 +87,6 @@ func (ws *waits) leaveGroups() {
 
 // AnswerMembers is Answer for members of groups. The graph need not be restarted after any of them.
 func (rs *resolver) AnswerMembers(answers []step.GroupAnswer) {
-	if cap(rs.Ran)-len(rs.Ran) < len(answers) { // so that it grows once
-		rs.Ran = slices.Grow(rs.Ran, rs.waits.members+rs.waits.table.Len())
-	}
 	for some := range slices.Chunk(answers, answersAtOnce) {
 		rs.waits.prefetchFor(some)
 		for _, answer := range some {
@@ -142,6 +140,7 @@ func (rs *resolver) answerWaits(answer step.GroupAnswer) {
 		if w.open.Has(answer.Place) {
 			w.open, ws.members = w.open&^(1<<answer.Place), ws.members-1
 			if rs.answerMember(w, answer); w.open == 0 {
+				rs.ran.addMembers(w.node.in, w.fan, w.ran)
 				w.leave()
 			}
 		}
@@ -166,7 +165,9 @@ func (rs *resolver) answerMember(w *groupWait, answer step.GroupAnswer) {
 		}
 		if !result.isIn(rs.config.Quarantine, r) && rs.config.Policy.Accepts(r.id, &result.Entry) {
 			rs.needRetained(result)
-			rs.count(m.name, result, false)
+			if rs.count(result, false) {
+				w.ran |= 1 << w.shared.members[answer.Place]
+			}
 			c.result, woken.plain, rs.working.used = result, true, true
 			rs.nodes.resultBytes += resolutionBytes + result.bulk
 		}

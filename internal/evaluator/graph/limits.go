@@ -56,7 +56,7 @@ const (
 func (g *Graph) Footprint() int64 {
 	own := g.limits.steps*futureBytes + 4*g.Recipes.targets + len(g.Recipes.pending)*nodeBytes +
 		(len(g.limits.generators)+g.Waits.table.Len())*waitBytes + len(g.Resolver.matches.taken)*takenBytes
-	own += len(g.Waits.groups) * groupWaitBytes
+	own += len(g.Waits.groups)*groupWaitBytes + (len(g.ran.alone)+len(g.ran.inFans))*ranBytes
 	return g.charged + g.working.bytes() + g.Merger.footprint() + int64(g.failures.bytes+g.failures.observed+own)
 }
 
@@ -78,11 +78,22 @@ func (g *Graph) Rest() {
 			p.targets = nil
 		}
 	}
-	g.Recipes.held, g.nodes.agenda, g.turn, g.Merger.room, g.Merger.searched = nil, nil, turn{}, 0, 0
+	g.turn = turn{values: kept(g.turn.values), mounts: kept(g.turn.mounts), asks: kept(g.turn.asks)}
+	g.Recipes.held, g.nodes.agenda, g.Merger.room, g.Merger.searched = kept(g.Recipes.held), kept(g.nodes.agenda), 0, 0
 	g.working.Release()
 	if r := &g.Recipes; len(r.pending) < r.mostPending/4 { // a map keeps the room that it once needed
 		r.pending, r.mostPending = maps.Collect(maps.All(r.pending)), 0
 	}
+}
+
+// kept returns scratch space that points to nothing, if it is small. An heir wakes hundreds of times, for a few steps each.
+func kept[T any](scratch []T) []T {
+	const mostKept = 64
+	if cap(scratch) > mostKept {
+		return nil
+	}
+	clear(scratch[:cap(scratch)])
+	return scratch[:0]
 }
 
 // admit counts a recipe that is reached from depth, after so many others. It fails the build if that is past a limit.

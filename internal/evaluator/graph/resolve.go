@@ -142,25 +142,24 @@ func (rs *resolver) completeCommand(n *node, r *resolution, result *Result) {
 }
 
 func (rs *resolver) completeWith(n *node, result *Result) {
-	rs.count(n.name, result, step.IsSealerName(n.name))
+	if rs.count(result, step.IsSealerName(n.name)) {
+		rs.ran.alone = append(rs.ran.alone, step.Ran{Name: n.name, Entry: &result.Entry})
+	}
 	rs.nodes.complete(n, result)
 }
 
-// count notes that the step of that name has its result.
-func (rs *resolver) count(name string, result *Result, isSealer bool) {
+// count notes that a step has its result. If it counts as having run, the caller must list it.
+func (rs *resolver) count(result *Result, isSealer bool) (ran bool) {
 	if result.Entry.Reports.Size > 0 {
 		rs.Reported = append(rs.Reported, &result.Entry)
 	}
 	switch {
 	case isSealer:
 	case result.Entry.Index > rs.config.AcceptedIndex || rs.config.Check && !result.Entry.Unreproducible:
-		rs.countRun(name, result)
+		rs.progress.Ran++
+		return true
 	default:
 		rs.progress.Cached++
 	}
-}
-
-func (rs *resolver) countRun(name string, result *Result) {
-	rs.progress.Ran++
-	rs.Ran = append(rs.Ran, step.Ran{Name: name, Entry: &result.Entry})
+	return false
 }

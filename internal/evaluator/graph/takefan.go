@@ -71,6 +71,7 @@ func (k *walker) given(s *source, c *future) *content.Node {
 func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) {
 	in, rs := n.in, k.resolver
 	var tasks [step.GroupSize]*step.Task
+	var ran step.Mask
 	f.prefetch()
 	shared, hits := f.shared.Load(), 0
 	if shared != nil && shared.route != in.route {
@@ -90,7 +91,9 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 				continue
 			}
 			rs.needRetained(result)
-			rs.count(m.name, result, false)
+			if rs.count(result, false) {
+				ran |= 1 << i
+			}
 			c.result, k.working.used, hits = result, true, hits+1
 			k.nodes.resultBytes += resolutionBytes + result.bulk
 		} else if tasks[m.place] = k.wantedTask(f, m, shared, in); tasks[m.place] != nil {
@@ -102,7 +105,7 @@ func (k *walker) takeMembers(f *fan, n *node, p *pageState) (waiting step.Mask) 
 			k.progress.Total++
 		}
 	}
-	if waiting != 0 {
+	if k.ran.addMembers(in, f, ran); waiting != 0 {
 		rs.waits.awaitGroup(f, shared, n, waiting, &tasks)
 	} else if hits == len(f.members) && rs.judgesAlike() {
 		k.noteHits(f, in, p)
