@@ -196,6 +196,9 @@ func (c *Cell) Flush() (more bool) {
 	for _, to := range effects.Loans {
 		c.peers[to.Cell].stream.Send(to.Loans)
 	}
+	for _, preview := range effects.Previews {
+		c.preview(preview)
+	}
 	for _, delivery := range effects.Deliveries {
 		c.deliver(delivery)
 	}

@@ -90,6 +90,14 @@ func (o *Owner) endGuess(number uint64) {
 	}
 }
 
+func (c *Cell) preview(preview message.Preview) {
+	if b := c.builds.byID[preview.Build]; b != nil {
+		for _, o := range b.owners {
+			o.outbox().Previews = append(o.outbox().Previews, preview)
+		}
+	}
+}
+
 func (c *Cell) deliver(delivery message.Delivery) {
 	b := c.builds.byID[delivery.Build]
 	c.counts.Answers += len(delivery.Answers)

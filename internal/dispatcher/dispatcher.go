@@ -58,6 +58,7 @@ type Effects struct {
 	Messages   []fleet.Message    // to builders
 	Facts      []*wire.Fact       // to propose, in order
 	Deliveries []message.Delivery // to builds
+	Previews   []message.Preview  // likewise
 	Loans      []PeerMessage      // to other cells
 	HangUp     []fleet.Connection // builders' streams to end
 	Leased     []*step.Run        // to stamp with the time

@@ -36,6 +36,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.noteHeat(a.task, wire.Micros(success.GetTiming().GetRun()))
 		if a.task != nil {
 			d.judgeFailures(a.task, b)
+			d.preview(a.task, success)
 		}
 		d.proposeResult(a, result)
 		return

@@ -94,9 +94,10 @@ type Result struct {
 
 // News is what has happened since a build last looked.
 type News struct {
-	Answers []*step.Answer
-	Members []step.GroupAnswer
-	Images  map[string]content.Digest // not nil if a platform has got its image
+	Answers  []*step.Answer
+	Members  []step.GroupAnswer
+	Previews []step.Preview
+	Images   map[string]content.Digest // not nil if a platform has got its image
 }
 
 func (n News) hasFailedFetch() bool {
@@ -531,7 +532,21 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 	if news.Images != nil {
 		b.reconsider()
 	}
+	b.fetchAhead(ctx, news.Previews)
 	return nil
+}
+
+// fetchAhead is for the recipes that a build without other work is about to open. It tells the graph nothing.
+func (b *Build) fetchAhead(ctx context.Context, previews []step.Preview) {
+	var recipes []content.Node
+	for _, preview := range previews {
+		if !b.graph.Busy() && b.graph.Waits.AwaitsGenerator(preview.ID) {
+			recipes = append(recipes, content.Node{Ref: preview.Recipe, Kind: content.KindRecipe})
+		}
+	}
+	if len(recipes) > 0 {
+		b.loader.Ahead(ctx, recipes)
+	}
 }
 
 // excuse turns the failure of a rerun into a hit, if the outputs that it was to bring back are there by now.

@@ -77,10 +77,17 @@ type Audits struct {
 // Answers go from a cell to an owner. Their parts take effect in the order of the fields.
 type Answers struct {
 	Seen
+	Previews   []Preview
 	Deliveries []Delivery
 	Guessed    []GuessDelivery
 	Activities []Activity
 	Replies    []Numbered[BuildReply]
+}
+
+// A Preview is for a build that waits for its step.
+type Preview struct {
+	Build string
+	step.Preview
 }
 
 // A Delivery answers some wants of a build or an invocation. Builds share the answers, but the slice is the owner's.

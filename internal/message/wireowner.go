@@ -85,6 +85,9 @@ func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 // Wire returns the answers as they are sent.
 func (a *Answers) Wire() *wire.CellAnswers {
 	message := &wire.CellAnswers{Applied: a.Applied}
+	message.Previews = each(a.Previews, func(p Preview) *wire.RecipePreview {
+		return &wire.RecipePreview{Build: p.Build, Id: p.ID[:], Recipe: wire.FromRef(p.Recipe)}
+	})
 	encodeDeliveries(a, message)
 	starts := newSharing(func(s *step.Start) *wire.StepStart { return &wire.StepStart{Id: s.ID[:], Builder: s.Builder} })
 	for _, b := range a.Activities {
@@ -102,6 +105,9 @@ func (a *Answers) Wire() *wire.CellAnswers {
 // ToAnswers undoes Wire.
 func ToAnswers(message *wire.CellAnswers) (*Answers, error) {
 	a := &Answers{Seen: Seen{message.GetApplied()}}
+	a.Previews = each(message.GetPreviews(), func(p *wire.RecipePreview) Preview {
+		return Preview{p.GetBuild(), step.Preview{ID: wire.ToDigest(p.GetId()), Recipe: wire.ToRef(p.GetRecipe())}}
+	})
 	if err := decodeDeliveries(message, a); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ type Build struct {
 	owner    *Owner
 	id       string
 	deliver  func([]*step.Answer) // takes its answers to its evaluation
+	preview  func(step.Preview)   // likewise, if set
 	wants    int                  // in its Recording
 	observed message.Observations
 	over     bool // it has ended

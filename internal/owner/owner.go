@@ -107,6 +107,11 @@ func (o *Owner) Applied(index uint64) {
 func (o *Owner) takeAnswers(number int) {
 	for c := &o.cells[number]; c.inbox.Ready(o.applied); {
 		answers, now := c.inbox.Take(), o.config.Now()
+		for _, preview := range answers.Previews {
+			if b := o.builds[preview.Build]; b != nil && b.preview != nil {
+				b.preview(preview.Preview)
+			}
+		}
 		for _, delivery := range answers.Deliveries {
 			if b := o.builds[delivery.Build]; b != nil {
 				b.answer(delivery.Answers, now)

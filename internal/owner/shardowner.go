@@ -108,6 +108,9 @@ func (s *ShardOwner) assign(record *wire.Build) {
 	if b == nil {
 		b = &shardBuild{handle: record.GetAcceptedIndex(), mark: shard.MarkOf(record), record: record}
 		b.Build = s.owner.Begin(record, func(answers []*step.Answer) { s.deliver(b, answers) })
+		b.preview = func(p step.Preview) {
+			s.outbox().Previews = append(s.outbox().Previews, shard.Preview{Build: b.handle, Preview: p})
+		}
 		b.changed = func() { s.noteStatus(b) }
 		s.builds[b.handle] = b
 		if _, held := slices.BinarySearch(s.held, b.handle); held {

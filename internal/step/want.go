@@ -26,6 +26,13 @@ type Upcoming struct {
 	Inputs      []content.Mount // those that are known so far
 }
 
+// A Preview says that a builder has reported a large recipe as an output of a step. The ledger has yet to judge that
+// result, so it is only a hint, by which a build can fetch the recipe meanwhile.
+type Preview struct {
+	ID     ID
+	Recipe content.Ref
+}
+
 // An Audit is a rerun that no build waits for.
 type Audit struct {
 	*Task

@@ -743,6 +743,7 @@ type CellAnswers struct {
 	Guessed       []*CellDelivery  `protobuf:"bytes,5,rep,name=guessed,proto3" json:"guessed,omitempty"`
 	Activities    []*BuildActivity `protobuf:"bytes,6,rep,name=activities,proto3" json:"activities,omitempty"`
 	Replies       []*CellReply     `protobuf:"bytes,7,rep,name=replies,proto3" json:"replies,omitempty"`
+	Previews      []*RecipePreview `protobuf:"bytes,20,rep,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +827,74 @@ func (x *CellAnswers) GetReplies() []*CellReply {
 	return nil
 }
 
+func (x *CellAnswers) GetPreviews() []*RecipePreview {
+	if x != nil {
+		return x.Previews
+	}
+	return nil
+}
+
+// A builder has reported this recipe for a step that the build waits for. The ledger has yet to judge that.
+type RecipePreview struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Recipe        *Ref                   `protobuf:"bytes,3,opt,name=recipe,proto3" json:"recipe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecipePreview) Reset() {
+	*x = RecipePreview{}
+	mi := &file_cell_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecipePreview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecipePreview) ProtoMessage() {}
+
+func (x *RecipePreview) ProtoReflect() protoreflect.Message {
+	mi := &file_cell_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecipePreview.ProtoReflect.Descriptor instead.
+func (*RecipePreview) Descriptor() ([]byte, []int) {
+	return file_cell_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecipePreview) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *RecipePreview) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RecipePreview) GetRecipe() *Ref {
+	if x != nil {
+		return x.Recipe
+	}
+	return nil
+}
+
 type StepAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -841,7 +910,7 @@ type StepAnswer struct {
 
 func (x *StepAnswer) Reset() {
 	*x = StepAnswer{}
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +922,7 @@ func (x *StepAnswer) String() string {
 func (*StepAnswer) ProtoMessage() {}
 
 func (x *StepAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +935,7 @@ func (x *StepAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepAnswer.ProtoReflect.Descriptor instead.
 func (*StepAnswer) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{10}
+	return file_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepAnswer) GetId() []byte {
@@ -937,7 +1006,7 @@ type StepRun struct {
 
 func (x *StepRun) Reset() {
 	*x = StepRun{}
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1018,7 @@ func (x *StepRun) String() string {
 func (*StepRun) ProtoMessage() {}
 
 func (x *StepRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1031,7 @@ func (x *StepRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRun.ProtoReflect.Descriptor instead.
 func (*StepRun) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{11}
+	return file_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepRun) GetBuilder() string {
@@ -1045,7 +1114,7 @@ type StepStart struct {
 
 func (x *StepStart) Reset() {
 	*x = StepStart{}
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1126,7 @@ func (x *StepStart) String() string {
 func (*StepStart) ProtoMessage() {}
 
 func (x *StepStart) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1139,7 @@ func (x *StepStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStart.ProtoReflect.Descriptor instead.
 func (*StepStart) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{12}
+	return file_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepStart) GetId() []byte {
@@ -1098,7 +1167,7 @@ type CellDelivery struct {
 
 func (x *CellDelivery) Reset() {
 	*x = CellDelivery{}
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1179,7 @@ func (x *CellDelivery) String() string {
 func (*CellDelivery) ProtoMessage() {}
 
 func (x *CellDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1192,7 @@ func (x *CellDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellDelivery.ProtoReflect.Descriptor instead.
 func (*CellDelivery) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{13}
+	return file_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellDelivery) GetBuild() []byte {
@@ -1159,7 +1228,7 @@ type BuildActivity struct {
 
 func (x *BuildActivity) Reset() {
 	*x = BuildActivity{}
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1240,7 @@ func (x *BuildActivity) String() string {
 func (*BuildActivity) ProtoMessage() {}
 
 func (x *BuildActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1253,7 @@ func (x *BuildActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildActivity.ProtoReflect.Descriptor instead.
 func (*BuildActivity) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{14}
+	return file_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BuildActivity) GetBuild() string {
@@ -1234,7 +1303,7 @@ type CellReply struct {
 
 func (x *CellReply) Reset() {
 	*x = CellReply{}
-	mi := &file_cell_proto_msgTypes[15]
+	mi := &file_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1315,7 @@ func (x *CellReply) String() string {
 func (*CellReply) ProtoMessage() {}
 
 func (x *CellReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[15]
+	mi := &file_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1328,7 @@ func (x *CellReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReply.ProtoReflect.Descriptor instead.
 func (*CellReply) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{15}
+	return file_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CellReply) GetSerial() uint64 {
@@ -1352,7 +1421,7 @@ type RunningStep struct {
 
 func (x *RunningStep) Reset() {
 	*x = RunningStep{}
-	mi := &file_cell_proto_msgTypes[16]
+	mi := &file_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1433,7 @@ func (x *RunningStep) String() string {
 func (*RunningStep) ProtoMessage() {}
 
 func (x *RunningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[16]
+	mi := &file_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1446,7 @@ func (x *RunningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningStep.ProtoReflect.Descriptor instead.
 func (*RunningStep) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{16}
+	return file_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunningStep) GetId() []byte {
@@ -1480,7 +1549,7 @@ const file_cell_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\fR\x04step\x12\x18\n" +
 	"\abuilder\x18\x05 \x01(\tR\abuilder\x12*\n" +
 	"\x05lease\x18\x06 \x01(\v2\x14.quarry.v1.LeaseNameR\x05lease\x12\x16\n" +
-	"\x06offset\x18\a \x01(\x03R\x06offset\"\xdc\x02\n" +
+	"\x06offset\x18\a \x01(\x03R\x06offset\"\x92\x03\n" +
 	"\vCellAnswers\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12/\n" +
 	"\aanswers\x18\x02 \x03(\v2\x15.quarry.v1.StepAnswerR\aanswers\x12,\n" +
@@ -1492,7 +1561,12 @@ const file_cell_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x06 \x03(\v2\x18.quarry.v1.BuildActivityR\n" +
 	"activities\x12.\n" +
-	"\areplies\x18\a \x03(\v2\x14.quarry.v1.CellReplyR\areplies\"\x8f\x02\n" +
+	"\areplies\x18\a \x03(\v2\x14.quarry.v1.CellReplyR\areplies\x124\n" +
+	"\bpreviews\x18\x14 \x03(\v2\x18.quarry.v1.RecipePreviewR\bpreviews\"]\n" +
+	"\rRecipePreview\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12&\n" +
+	"\x06recipe\x18\x03 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\"\x8f\x02\n" +
 	"\n" +
 	"StepAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
@@ -1560,7 +1634,7 @@ func file_cell_proto_rawDescGZIP() []byte {
 	return file_cell_proto_rawDescData
 }
 
-var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cell_proto_goTypes = []any{
 	(*CellName)(nil),        // 0: quarry.v1.CellName
 	(*CellRequests)(nil),    // 1: quarry.v1.CellRequests
@@ -1572,28 +1646,29 @@ var file_cell_proto_goTypes = []any{
 	(*OfferedAudits)(nil),   // 7: quarry.v1.OfferedAudits
 	(*CellQuestion)(nil),    // 8: quarry.v1.CellQuestion
 	(*CellAnswers)(nil),     // 9: quarry.v1.CellAnswers
-	(*StepAnswer)(nil),      // 10: quarry.v1.StepAnswer
-	(*StepRun)(nil),         // 11: quarry.v1.StepRun
-	(*StepStart)(nil),       // 12: quarry.v1.StepStart
-	(*CellDelivery)(nil),    // 13: quarry.v1.CellDelivery
-	(*BuildActivity)(nil),   // 14: quarry.v1.BuildActivity
-	(*CellReply)(nil),       // 15: quarry.v1.CellReply
-	(*RunningStep)(nil),     // 16: quarry.v1.RunningStep
-	(*Task)(nil),            // 17: quarry.v1.Task
-	(Priority)(0),           // 18: quarry.v1.Priority
-	(*OfferedAudit)(nil),    // 19: quarry.v1.OfferedAudit
-	(*LeaseName)(nil),       // 20: quarry.v1.LeaseName
-	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
-	(*Failure)(nil),         // 22: quarry.v1.Failure
-	(*Ref)(nil),             // 23: quarry.v1.Ref
-	(*FailedAttempt)(nil),   // 24: quarry.v1.FailedAttempt
-	(*Wait)(nil),            // 25: quarry.v1.Wait
-	(*Timing)(nil),          // 26: quarry.v1.Timing
-	(*LogExcerpt)(nil),      // 27: quarry.v1.LogExcerpt
-	(*Piece)(nil),           // 28: quarry.v1.Piece
+	(*RecipePreview)(nil),   // 10: quarry.v1.RecipePreview
+	(*StepAnswer)(nil),      // 11: quarry.v1.StepAnswer
+	(*StepRun)(nil),         // 12: quarry.v1.StepRun
+	(*StepStart)(nil),       // 13: quarry.v1.StepStart
+	(*CellDelivery)(nil),    // 14: quarry.v1.CellDelivery
+	(*BuildActivity)(nil),   // 15: quarry.v1.BuildActivity
+	(*CellReply)(nil),       // 16: quarry.v1.CellReply
+	(*RunningStep)(nil),     // 17: quarry.v1.RunningStep
+	(*Task)(nil),            // 18: quarry.v1.Task
+	(Priority)(0),           // 19: quarry.v1.Priority
+	(*OfferedAudit)(nil),    // 20: quarry.v1.OfferedAudit
+	(*LeaseName)(nil),       // 21: quarry.v1.LeaseName
+	(*Ref)(nil),             // 22: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 23: quarry.v1.TraceEntry
+	(*Failure)(nil),         // 24: quarry.v1.Failure
+	(*FailedAttempt)(nil),   // 25: quarry.v1.FailedAttempt
+	(*Wait)(nil),            // 26: quarry.v1.Wait
+	(*Timing)(nil),          // 27: quarry.v1.Timing
+	(*LogExcerpt)(nil),      // 28: quarry.v1.LogExcerpt
+	(*Piece)(nil),           // 29: quarry.v1.Piece
 }
 var file_cell_proto_depIdxs = []int32{
-	17, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
+	18, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
 	4,  // 1: quarry.v1.CellRequests.builds:type_name -> quarry.v1.BuildWants
 	5,  // 2: quarry.v1.CellRequests.invocations:type_name -> quarry.v1.InvocationWants
 	6,  // 3: quarry.v1.CellRequests.guesses:type_name -> quarry.v1.GuessWants
@@ -1602,36 +1677,38 @@ var file_cell_proto_depIdxs = []int32{
 	2,  // 6: quarry.v1.CellRequests.groups:type_name -> quarry.v1.WantGroup
 	3,  // 7: quarry.v1.WantGroup.wants:type_name -> quarry.v1.Wants
 	3,  // 8: quarry.v1.BuildWants.wants:type_name -> quarry.v1.Wants
-	17, // 9: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
-	17, // 10: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
-	18, // 11: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
+	18, // 9: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
+	18, // 10: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
+	19, // 11: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
 	3,  // 12: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
-	19, // 13: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
-	20, // 14: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
-	10, // 15: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
-	12, // 16: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
-	13, // 17: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
-	13, // 18: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
-	14, // 19: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
-	15, // 20: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
-	21, // 21: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
-	22, // 22: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
-	23, // 23: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
-	11, // 24: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
-	24, // 25: quarry.v1.StepRun.failed:type_name -> quarry.v1.FailedAttempt
-	16, // 26: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
-	25, // 27: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
-	26, // 28: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
-	20, // 29: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
-	27, // 30: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
-	11, // 31: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
-	28, // 32: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
-	28, // 33: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
-	33, // [33:34] is the sub-list for method output_type
-	32, // [32:33] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 13: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
+	21, // 14: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
+	11, // 15: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
+	13, // 16: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
+	14, // 17: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
+	14, // 18: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
+	15, // 19: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
+	16, // 20: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
+	10, // 21: quarry.v1.CellAnswers.previews:type_name -> quarry.v1.RecipePreview
+	22, // 22: quarry.v1.RecipePreview.recipe:type_name -> quarry.v1.Ref
+	23, // 23: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
+	24, // 24: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
+	22, // 25: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
+	12, // 26: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
+	25, // 27: quarry.v1.StepRun.failed:type_name -> quarry.v1.FailedAttempt
+	17, // 28: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
+	26, // 29: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
+	27, // 30: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
+	21, // 31: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
+	28, // 32: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
+	12, // 33: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
+	29, // 34: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
+	29, // 35: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
+	35, // [35:36] is the sub-list for method output_type
+	34, // [34:35] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cell_proto_init() }
@@ -1650,7 +1727,7 @@ func file_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cell_proto_rawDesc), len(file_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

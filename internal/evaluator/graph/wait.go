@@ -124,6 +124,12 @@ func (ws *waits) Awaited(id step.ID) *Workspace {
 	return nil
 }
 
+// AwaitsGenerator reports whether a step waits for that identity in order that its output be opened as a recipe.
+func (ws *waits) AwaitsGenerator(id step.ID) bool {
+	w, _ := ws.table.Get(id)
+	return w.node != nil && w.future == nil && w.node.generator
+}
+
 // Answer wakes every node that resolved to the answer's identity. After an
 // answer with neither an entry nor a failure, the graph must be restarted.
 func (rs *resolver) Answer(answer *step.Answer) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -40,6 +41,17 @@ func New(g *graph.Graph, fetches *Claims, world World) *Loader {
 
 // Whole is Blobs that also loads all pages of the recipes that may be opened, in a second round trip.
 func (l *Loader) Whole(ctx context.Context, blobs []content.Node) error {
+	return l.withPages(ctx, blobs, l.graph.Recipes.MayOpen)
+}
+
+// Ahead brings whole recipes into the memo cache, for a graph that holds nothing and has yet to ask for them.
+// Whatever goes wrong here is met again by the fetch that counts.
+func (l *Loader) Ahead(ctx context.Context, recipes []content.Node) {
+	_ = l.withPages(ctx, recipes, func(content.Node, *recipe.Root) bool { return true })
+	l.Release()
+}
+
+func (l *Loader) withPages(ctx context.Context, blobs []content.Node, needsPages func(content.Node, *recipe.Root) bool) error {
 	first := l.Blobs(ctx, blobs)
 	if err := IgnoreMissing(first); err != nil {
 		return err
@@ -51,7 +63,7 @@ func (l *Loader) Whole(ctx context.Context, blobs []content.Node) error {
 		if blob.Kind != content.KindRecipe {
 			continue
 		}
-		if page := l.Page(blob); page != nil && l.graph.Recipes.MayOpen(blob, page.Root) {
+		if page := l.Page(blob); page != nil && needsPages(blob, page.Root) {
 			for _, ref := range page.Root.Pages {
 				if blob := (content.Node{Ref: ref.Ref, Kind: graph.KindPage}); !l.Pin(blob) {
 					pages, l.firstNames[ref.Digest] = append(pages, blob), ref.FirstName

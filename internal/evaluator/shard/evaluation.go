@@ -134,7 +134,7 @@ func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress, stated bool
 		s.noteWalked(e)
 	}
 	news, e.news = e.news, news
-	if len(news.Answers)+len(news.Members) > 0 || news.Images != nil || !stated && !s.isFull(b) {
+	if len(news.Answers)+len(news.Members)+len(news.Previews) > 0 || news.Images != nil || !stated && !s.isFull(b) {
 		s.wake(e)
 		return news, true
 	}

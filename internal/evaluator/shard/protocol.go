@@ -59,9 +59,16 @@ type Orders struct {
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery
+	Previews   []Preview // never encoded, like Restate
 	// Restate, if set, has all builds state again those of their wants that it chooses. It is never encoded, since
 	// a Shard is in the same process as its owner.
 	Restate func(*step.Task) bool
+}
+
+// A Preview is for one build.
+type Preview struct {
+	Build Handle
+	step.Preview
 }
 
 // A Delivery answers some wants of one build.

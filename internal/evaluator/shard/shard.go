@@ -275,6 +275,9 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 			s.answer(b, delivery.Answers)
 		}
 	}
+	for _, preview := range orders.Previews {
+		s.preview(preview)
+	}
 	if orders.Restate != nil {
 		chosen := newChoice(orders.Restate)
 		for _, b := range s.sorted() {
