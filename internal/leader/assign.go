@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator/shard"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
@@ -29,11 +30,13 @@ const (
 type workload struct {
 	applied   uint64        // a second ago, at most
 	busyUntil time.Duration // on the leader's clock of ticks
+	backedUp  bool          // builds are overdue even at the evaluator that would get the next
 }
 
 func (l *Leader) noteWorkload() {
 	w := &l.workload
-	if l.applied-w.applied >= cmp.Or(l.config.BusyFacts, busyFacts) {
+	// An overload may slow the facts down. The leader and the cells' hosts have no more time for that.
+	if l.applied-w.applied >= cmp.Or(l.config.BusyFacts, busyFacts) || l.IsBusy() && w.backedUp {
 		w.busyUntil = l.now + busyFor
 	}
 	if l.now%time.Second == 0 {
@@ -59,11 +62,19 @@ func (l *Leader) needsEvaluator(b *Build) bool {
 }
 
 // busy counts the builds that wait for no builder, and so may be fetching.
-func (e *Evaluator) busy() int { return max(e.load.Busy, e.starting) }
+func (e *Evaluator) busy() int { return max(e.load.Busy, e.starting, e.line.builds) }
 
 // strain is 0 while an evaluator has a processor and memory to spare.
 func (e *Evaluator) strain() int {
-	return max(e.busy()/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
+	slow := e.load.Stalled > 0 || e.trouble > 0 || len(e.line.Overdue) > 0
+	return max(e.busy()/max(e.load.Processors, 1), int(2*e.load.Memory)) + count(slow)
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }
 
 func (e *Evaluator) isFull() bool { return e.load.Memory >= 1 }
@@ -115,6 +126,21 @@ func (l *Leader) cost(e *Evaluator) int {
 	return 2*e.strain() + 4
 }
 
+// suspicion is the trouble of an evaluator that may be broken. That of one that is only late is a part of its cost.
+func (l *Leader) suspicion(e *Evaluator) time.Duration {
+	if l.isOnlyLate(e) {
+		return 0
+	}
+	return e.trouble
+}
+
+func anyEvaluator(*Evaluator) bool { return true }
+
+// wouldGet returns the evaluator of a build that was accepted now, or nil.
+func (l *Leader) wouldGet(request *wire.BuildRequest) *Evaluator {
+	return l.choose(&Build{Record: &wire.Build{Request: request}}, anyEvaluator)
+}
+
 // choose returns the best of the evaluators that may have a build, or nil.
 func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 	for _, e := range l.evaluators {
@@ -122,7 +148,8 @@ func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 			continue
 		}
 		if best == nil || cmp.Or(
-			cmp.Compare(b.gaveUp.by[e], b.gaveUp.by[best]), cmp.Compare(e.trouble, best.trouble),
+			cmp.Compare(b.gaveUp.by[e], b.gaveUp.by[best]), cmp.Compare(l.suspicion(e), l.suspicion(best)),
+			cmp.Compare(count(e.isFull()), count(best.isFull())),
 			cmp.Compare(e.diedUnder(b), best.diedUnder(b)), cmp.Compare(l.cost(e), l.cost(best)),
 			l.compareRuns(e, best), cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
 		) < 0 {
@@ -137,7 +164,7 @@ func (l *Leader) place(b *Build) {
 	if l.trial.holds(b) {
 		return
 	}
-	if e := l.choose(b, func(*Evaluator) bool { return true }); e != nil {
+	if e := l.choose(b, anyEvaluator); e != nil {
 		l.assign(b, e)
 	} else {
 		l.unassigned = append(l.unassigned, b)
@@ -179,6 +206,7 @@ func (l *Leader) assign(b *Build, e *Evaluator) {
 	l.allow(e)
 	l.runs.note(e)
 	b.evaluator, b.starting, e.builds[b.handle()] = e, true, b
+	b.since, b.waited = l.now, 0
 	b.owners = append(slices.DeleteFunc(b.owners, func(c *connection) bool { return c == e.connection }), e.connection)
 	was := b.Status
 	b.setStatus(shard.Status{Progress: was.Progress, Wants: was.Wants, Running: was.Running, Storing: was.Storing})

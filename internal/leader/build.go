@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/shard"
+	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -20,17 +21,20 @@ type Build struct {
 	Inherited bool         // from an earlier term
 	Status    shard.Status // as its evaluator last told
 
-	evaluator *Evaluator                    // nil while it has none
-	starting  bool                          // it counts among its evaluator's
-	owners    []*connection                 // the streams on which it has been assigned, the latest last
-	moved     bool                          // away from a follower that was slow
-	homeOnly  bool                          // another scheduler could not evaluate it
-	gaveUp    gaveUp                        // the evaluators that could not use the cache for it
-	finishing bool                          // its result is on the way into the ledger
-	lapsing   bool                          // so is a fact that voids some of its hits: see lapses.go
-	watchers  []*watcher                    // the clients that wait for its end
-	failures  failures                      // of its steps so far
-	progress  atomic.Pointer[wire.Progress] // what Progress returns
+	evaluator  *Evaluator                    // nil while it has none
+	starting   bool                          // it counts among its evaluator's
+	waited     time.Duration                 // in its evaluator's line, lately
+	since      time.Duration                 // when it got that evaluator, on the leader's clock of ticks
+	approached bool                          // it has stood in a line
+	owners     []*connection                 // the streams on which it has been assigned, the latest last
+	moved      bool                          // away from a follower that was slow
+	homeOnly   bool                          // another scheduler could not evaluate it
+	gaveUp     gaveUp                        // the evaluators that could not use the cache for it
+	finishing  bool                          // its result is on the way into the ledger
+	lapsing    bool                          // so is a fact that voids some of its hits: see lapses.go
+	watchers   []*watcher                    // the clients that wait for its end
+	failures   failures                      // of its steps so far
+	progress   atomic.Pointer[wire.Progress] // what Progress returns
 }
 
 // User returns whose build it is.
@@ -59,6 +63,10 @@ func (b *Build) Progress() *wire.Progress { return b.progress.Load() }
 func (b *Build) setStatus(status shard.Status) {
 	b.Status = status
 	b.progress.Store(b.progressWith(status.Running, status.Storing))
+}
+
+func (b *Build) class() admission.Class {
+	return admission.Class{User: b.User(), Priority: b.Record.GetRequest().GetPriority()}
 }
 
 func (b *Build) handle() shard.Handle { return b.Record.GetAcceptedIndex() }
@@ -132,7 +140,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		b.release()
 		b.homeOnly = true
 		l.place(b)
-	case status.Stalled:
+	case status.Stalled && !b.isInLine():
 		l.relieve(b)
 	}
 }

@@ -87,6 +87,8 @@ type connection struct {
 
 	builds   map[shard.Handle]*Build // that it evaluates
 	starting int                     // those of them that have yet to state all their wants for the first time
+	line     line                    // those of them that wait for the schedulers
+	leaving  bool                    // they are being passed on: see rescue
 	started  int                     // how many have done that on this stream
 
 	checked   uint64 // the last Report whose receipts were current, and that no barrier has followed
@@ -248,7 +250,7 @@ func (l *Leader) checkEvaluators() {
 		if !l.isBlind(e) && !l.isCut(e) {
 			e.reached = l.now
 		}
-		if !behind && e.reached == l.now {
+		if e.leaving = false; !behind && e.reached == l.now {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
 		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() && l.rescue(e) {
 			continue
@@ -271,6 +273,9 @@ func (l *Leader) isOnlyLate(e *Evaluator) bool {
 	limit := maxTrouble
 	if l.config.IsSilent != nil && !l.config.IsSilent(e.name) {
 		limit = maxOverload
+		if l.budget.explains(l.now-l.standstill(e), l.now) {
+			return true
+		}
 	}
 	return l.IsBusy() && l.standstill(e) < limit
 }

@@ -176,18 +176,23 @@ func (l *Leader) checkHosts() {
 		if c.cutFor += TickInterval; !cut && (!c.summary.CacheDown || !l.config.Caches.Writable()) {
 			c.cutFor = 0
 		}
+		// From a host that lives, a cell moves only within the budget.
+		mayMove := func(since time.Duration) bool {
+			return !l.budget.explains(since, l.now) && l.budget.spend(c.Host, l.now)
+		}
 		switch {
-		case l.now-c.heard > hostPatience, l.now-c.heard >= pausePatience && l.isSilent(c.Host):
+		case l.now-c.heard >= pausePatience && l.isSilent(c.Host), l.now-c.heard > hostPatience && mayMove(c.heard):
 			l.blameHost(number, "it is silent")
-		case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c):
+		case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c) && mayMove(c.caughtUp):
 			l.blameHost(number, "its copy of the ledger lags")
-		case c.cutFor > cutPatience:
+		case c.cutFor > cutPatience && mayMove(l.now-c.cutFor):
 			c.homeUntil = l.now + shortestBar
 			l.blameHost(number, "not all can reach it")
 			whole = false // the other end may stay
 		}
 	}
-	if l.now%rehostInterval == 0 && l.now >= l.recoveredAt && l.config.HostFor == nil && l.isSteady() {
+	calm := l.now >= l.recoveredAt && !l.budget.isOverloaded(l.now)
+	if l.now%rehostInterval == 0 && calm && l.config.HostFor == nil && l.isSteady() {
 		l.rehost()
 	}
 }

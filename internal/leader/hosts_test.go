@@ -25,7 +25,7 @@ type divided struct {
 	evaluator *leader.Evaluator
 	memory    float64 // of the evaluator
 	unheard   []string
-	ready     bool // the cells have their builders
+	ready     bool   // the cells have their builders
 	behind    uint64 // by which all fall further behind in each tick's two facts
 	lag       uint64
 }

@@ -117,9 +117,9 @@ type Leader struct {
 	trial      trial
 	stamped    []content.Receipt // one for each cache node: see shard.Report
 
-	gate   *admission.Gate
-	lines  []float64       // the last lineTicks of them: see noteLine
-	delays []time.Duration // the last delayTicks of them: see noteDelay
+	gate     *admission.Gate
+	measured time.Duration // the stopwatch, when the lines last were
+	budget   budget        // for taking work from schedulers that live
 	// unsettled submissions wait for the builders' images, for imageWait at most.
 	unsettled []*submission
 	// These wait for a fact to be applied, by its proposal's number.
@@ -142,7 +142,7 @@ func New(config Config, host Host) *Leader {
 		submissions: map[uint64]*submission{},
 		pinning:     map[uint64]func(state.Verdict){}, awaiting: map[uint64]func(){},
 	}
-	l.workload.applied = l.applied
+	l.workload.applied, l.measured = l.applied, host.Stopwatch()
 	l.Owner = owner.New(owner.Config{Applied: l.applied, ActionsBytes: config.StepsBytes / 2, Now: host.Now})
 	l.timekeeper.begin(config.Term)
 	return l
@@ -169,8 +169,7 @@ func (l *Leader) Tick() {
 	l.noteWorkload()
 	l.checkEvaluators()
 	l.tryNext()
-	l.noteLine()
-	l.noteDelay()
+	l.measureLines()
 	l.tickDivision()
 	l.checkHosts()
 }
@@ -178,6 +177,7 @@ func (l *Leader) Tick() {
 // Flush carries out all that has been decided.
 func (l *Leader) Flush() {
 	l.assignWaiting()
+	l.evacuate()
 	l.Owner.Flush()
 	l.flushCells()
 	for _, e := range l.evaluators {

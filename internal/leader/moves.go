@@ -26,9 +26,10 @@ func (l *Leader) rescue(e *Evaluator) (dismissed bool) {
 		return false
 	}
 	dead := e.silentFor >= e.patience()-troubleAfter || l.standstill(e) >= maxStandstill
-	if !dead && len(e.builds) > fewBuilds {
-		l.passOn(e, fewBuilds, (*Build).movesCheaply)
-		l.passOn(e, fewBuilds, func(*Build) bool { return true }) // or the others would keep it from being dismissed
+	if !dead && !l.budget.spend(e.name, l.now) {
+		return false
+	}
+	if e.leaving = !dead && len(e.builds) > fewBuilds; e.leaving {
 		return false
 	}
 	if e.probation > 0 {
@@ -37,6 +38,22 @@ func (l *Leader) rescue(e *Evaluator) (dismissed bool) {
 	e.trouble, e.probation = maxTrouble, probation
 	l.dismiss(e)
 	return true
+}
+
+// evacuate passes on the builds of an evaluator that is leaving, as fast as others get through them.
+func (l *Leader) evacuate() {
+	takes := func(e *Evaluator) bool { return e.hasRoom() && e.starting < e.load.Processors }
+	for _, e := range l.evaluators {
+		if e.serves() && e.leaving {
+			l.passOn(e, fewBuilds, (*Build).movesCheaply, takes)
+			l.passOn(e, fewBuilds, func(*Build) bool { return true }, takes) // or the others would keep it from being dismissed
+		}
+	}
+}
+
+// hasRoom holds for one on probation too, which choose takes last.
+func (e *Evaluator) hasRoom() bool {
+	return e.trouble == 0 && e.load.Memory < 0.5 && len(e.line.Overdue) == 0
 }
 
 // movesCheaply is false for a check, whose reruns would be repeated, and for a build that has left a follower before,
@@ -48,38 +65,40 @@ func (b *Build) isCheck() bool { return b.Record.GetRequest().GetCheck() }
 // shed passes on what the leader took in a rush, or had as a follower.
 func (l *Leader) shed(own *Evaluator) {
 	rests := func(b *Build) bool { return b.Status.Rested && b.Status.Activity == shard.Resting && !b.isCheck() }
-	l.passOn(own, ownBuilds, rests)
+	// Half of the processors stay free for new builds.
+	l.passOn(own, ownBuilds, rests, func(e *Evaluator) bool { return e.hasTime() && 2*e.starting < e.load.Processors })
 }
 
-// passOn moves some builds for as long as others have time, until so many are left.
+// passOn moves some builds for as long as others take them, until so many are left.
 // The youngest go first: they have longest to run.
-func (l *Leader) passOn(from *Evaluator, left int, may func(*Build) bool) {
-	if len(from.builds) <= left || len(l.unassigned) > 0 {
+func (l *Leader) passOn(from *Evaluator, left int, may func(*Build) bool, takes func(*Evaluator) bool) {
+	anyTakes := slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool {
+		return e != from && e.serves() && !l.isSpared(e) && takes(e)
+	})
+	if len(from.builds) <= left || len(l.unassigned) > 0 || !anyTakes {
 		return
 	}
 	for _, b := range slices.Backward(from.sorted()) {
 		if !may(b) || b.homeOnly || b.finishing {
 			continue
 		}
-		// Half of the processors stay free for new builds.
-		hasRoom := func(e *Evaluator) bool { return 2*e.starting < e.load.Processors }
 		// An evaluator that has given up on this build may still take the next.
-		if len(from.builds) <= left || !l.move(b, hasRoom) && b.gaveUp.by == nil {
+		if len(from.builds) <= left || !l.move(b, takes) && b.gaveUp.by == nil {
 			return
 		}
 	}
 }
 
-// relieve moves a stalled build to an evaluator that has time for it.
+// relieve moves a build that is stalled at the ledger or the cache to an evaluator that has time for it.
 func (l *Leader) relieve(b *Build) {
-	if b.Status.Activity == shard.AwaitingLedger || b.movesCheaply() {
-		l.move(b, func(*Evaluator) bool { return true })
+	if (b.Status.Activity == shard.AwaitingLedger || b.movesCheaply()) && !l.budget.explains(l.now-time.Second, l.now) {
+		l.move(b, (*Evaluator).hasTime)
 	}
 }
 
-// move gives a build to the best other evaluator that has time and passes a test. It reports whether there is one.
-func (l *Leader) move(b *Build, may func(*Evaluator) bool) bool {
-	e := l.choose(b, func(e *Evaluator) bool { return e != b.evaluator && e.hasTime() && b.gaveUp.by[e] == 0 && may(e) })
+// move gives a build to the best other evaluator that takes it. It reports whether there is one.
+func (l *Leader) move(b *Build, takes func(*Evaluator) bool) bool {
+	e := l.choose(b, func(e *Evaluator) bool { return e != b.evaluator && b.gaveUp.by[e] == 0 && takes(e) })
 	if e != nil {
 		b.moved = b.moved || !b.evaluator.own
 		b.release()

@@ -37,6 +37,8 @@ type shape struct {
 	trustMarks                          bool          // as uploads do that are too large to send blind
 	retention                           time.Duration // 0: longer than any run
 	zones                               int           // into which the first list deals its members
+
+	turn time.Duration // for which each turn of an evaluation holds its scheduler's one processor
 }
 
 type cluster struct {

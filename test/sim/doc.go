@@ -6,7 +6,7 @@
 // cache's disk, placement, quorums and repair, and the builder's lease table. What joins the last three to goroutines,
 // gRPC and the sandbox is mirrored here, and each such file names what it mirrors.
 //
-// A step's process is a function of its input tree, from test/model. Admission, credentials, the sandbox, staging, sealing, large
+// A step's process is a function of its input tree, from test/model. Credentials, the sandbox, staging, sealing, large
 // blobs, gateways and damage to a scheduler's tables are absent.
 //
 // # A storm
@@ -81,6 +81,11 @@
 // Half of the pins stay to the end, by when the content of all other builds must have gone.
 //
 // TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
+//
+// # Overload
+//
+// In TestAnOverloadIsRefusedAndCostsNoSpeed each turn of an evaluation holds its scheduler's one processor.
+// So the cluster has a capacity, and is offered four times that.
 //
 // # Retries
 //

@@ -45,7 +45,7 @@ func (h shardHost) Now() time.Time { return h.Monotonic() }
 
 func (h shardHost) Start(e *shard.Evaluation) shard.Task {
 	h.cluster.checker.tally[tallyEvaluations]++
-	t := &task{}
+	t := &task{host: h.schedulerLife}
 	t.store = h.cluster.newStore(schedulerPatience, h.Go(func(*kernel.Task) { e.Finish(e.Run(context.Background(), t)) }))
 	return t
 }
@@ -53,6 +53,7 @@ func (h shardHost) Start(e *shard.Evaluation) shard.Task {
 // A task is the shard.Task and the shard.Runtime of one evaluation.
 type task struct {
 	*store
+	host  *schedulerLife
 	woken bool
 }
 
@@ -71,6 +72,11 @@ func (t *task) Wait(context.Context) error {
 }
 
 func (t *task) Compute(_ context.Context, work func()) error {
+	if h := t.host; h != nil && h.cluster.shape.turn > 0 {
+		now := h.cluster.Now()
+		h.processorFree = max(h.processorFree, now) + h.cluster.shape.turn
+		t.task.Sleep(h.processorFree - now)
+	}
 	work()
 	t.task.Sleep(t.task.Within(2 * time.Millisecond))
 	return nil

@@ -39,7 +39,8 @@ type schedulerLife struct {
 	caches  *leader.CacheWatch
 	probers []*kernel.Task
 
-	shardTicks uint64
+	shardTicks    uint64
+	processorFree time.Duration // when the turns that have been asked for are over
 
 	inbox         []func(*replica.Replica)
 	woken, ticked bool

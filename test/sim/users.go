@@ -15,7 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file mirrors package client, for users who never give up.
+// This file mirrors package client, for users who give up only if their order says so.
 
 // users is the machine that all submissions come from.
 type users struct {
@@ -35,6 +35,7 @@ type order struct {
 	canary      bool
 	priority    wire.Priority
 	group       string
+	givesUp     bool   // if it is refused
 	staysPinned bool   // if it is pinned at all
 	again       uint64 // not 0 with --again, and then this command's own number
 
@@ -117,7 +118,7 @@ func (u *users) build(o *order) *order {
 	return o
 }
 
-// submit returns false if the key belongs to another request.
+// submit returns false if the key belongs to another request, or if it gives up.
 func (u *users) submit(s *store, o *order) bool {
 	safe := u.cluster.checker.safe
 	for bundle, roots := bundleOf(o.recipe); ; s.task.Sleep(reconnectPause) {
@@ -132,6 +133,9 @@ func (u *users) submit(s *store, o *order) bool {
 		u.cluster.must(submitted.Err)
 		if submitted.Refusal != nil {
 			u.cluster.checker.tally["refusals"]++
+			if o.givesUp {
+				return false
+			}
 			s.task.Sleep(min(submitted.Refusal.RetryAfter, time.Second))
 			continue
 		}

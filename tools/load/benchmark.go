@@ -45,6 +45,7 @@ type shape struct {
 	steps, builds, lag int
 	rate, packageScale float64
 	rates              []float64
+	times              int  // the capacity, that an overload offers
 	stepMemory         int  // in MiB
 	fitTime            bool // no --time-scale was given, so a workload may shrink durations to fit the slots
 	speculate, hold    bool

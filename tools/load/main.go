@@ -101,7 +101,8 @@ var workloads = []workload{
 	{"stand-in-merge-queue", "A day behind a merge queue with stand-ins",
 		shape{standIns: true, steps: 40000, builds: 1000, rate: 4, lag: 250, packageScale: 1, part: 1}, runMergeQueue},
 	{"stand-in-overload", "Offer twice the rate that the schedulers can carry, and then half of it",
-		shape{standIns: true, steps: 40000, builds: 6000, rate: 10, lag: 100, packageScale: 1, part: 1}, runOverload},
+		shape{standIns: true, steps: 40000, builds: 6000, rate: 10, times: 2, lag: 100, packageScale: 1, part: 1},
+		runOverload},
 	{"stand-in-rebuilds", "Submit only full rebuilds to stand-ins, to count the steps that pass dispatch and the ledger",
 		shape{standIns: true, steps: 40000, builds: 75, rate: 1.25}, runRebuilds},
 	{"stand-in-shares", "Have users with unequal numbers of builds fill a farm of stand-ins, and check their shares",
@@ -228,6 +229,9 @@ func (s *shape) addFlags(flags *pflag.FlagSet, workload string) {
 	}
 	if s.rate > 0 {
 		flags.Float64Var(&s.rate, "rate", s.rate, "builds a second")
+	}
+	if s.times > 0 {
+		flags.IntVar(&s.times, "times", s.times, "how many times --rate the overload offers")
 	}
 	if s.rates != nil {
 		flags.Float64SliceVar(&s.rates, "rates", s.rates, "builds a second; each rate gets all of --builds")

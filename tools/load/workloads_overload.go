@@ -9,18 +9,16 @@ import (
 	"github.com/quarrylabs/quarry/tools/load/standin"
 )
 
-// overloadFactor is how many times the capacity an overload offers.
-const overloadFactor = 2
-
-// runOverload takes --rate for the capacity. It plays a day at that rate, and then one at twice the rate that ends in
+// runOverload takes --rate for the capacity. It plays a day at that rate, and then one at --times the rate that ends in
 // a calm at half of it. Those that are refused give up, so the calm shows when the schedulers have recovered.
 func runOverload(ctx context.Context, b *benchmark) error {
-	capacity, usual, calm := b.rate, b.builds/6, (b.builds+23)/24
-	if b.builds < 12 {
-		return errors.New("an overload needs at least 12 builds")
+	if b.times < 1 || b.builds < 6*b.times {
+		return errors.New("an overload needs a --times of at least 1, and six times as many builds")
 	}
+	// The first day lasts a third as long as the overload, and the calm a sixth.
+	capacity, usual, calm := b.rate, b.builds/(3*b.times), (b.builds-1)/(12*b.times)+1
 	history := b.history(usual + b.builds + calm)
-	b.fitSlots(history, overloadFactor*capacity)
+	b.fitSlots(history, float64(b.times)*capacity)
 	m, err := b.newDay(ctx)
 	if err != nil {
 		return err
@@ -30,12 +28,12 @@ func runOverload(ctx context.Context, b *benchmark) error {
 		return err
 	}
 
-	b.rate = overloadFactor * capacity
+	b.rate = float64(b.times) * capacity
 	jobs := m.watchAs(m.arrivals(history[usual:]), byEvents, atTerminal)
 	end := jobs[b.builds-1].due
 	for _, j := range jobs {
 		if j.givesUp = true; j.due > end {
-			j.due = end + (j.due-end)*2*overloadFactor
+			j.due = end + (j.due-end)*time.Duration(2*b.times)
 		}
 	}
 	var peak window

@@ -67,8 +67,11 @@ func (s *Shard) activity(b *build) Activity {
 }
 
 // sample takes a look for one tick, and reports whether the build is stalled.
+// A wait for a processor is no stall, and it makes the cache seem slow.
 func (s *Shard) sample(b *build) bool {
-	if b.waited++; s.activity(b) < AwaitingLedger || b.evicted || b.inLine {
+	activity := s.activity(b)
+	crowded := activity >= AwaitingProcessor && s.line.queued.Load() > 0
+	if b.waited++; activity < AwaitingLedger || b.evicted || b.inLine || crowded {
 		b.waited = 0
 	}
 	return b.waited >= stallTicks

@@ -19,13 +19,14 @@ const (
 	// heavyShare is the part of any limit that a flooding user may fill.
 	heavyShare = 0.75
 
-	// maxEvaluationLine is in builds for each processor.
-	maxEvaluationLine = 16
 	// maxLedgerWait is a hundred ordinary commits. Each step on a build's critical path would wait as long.
 	maxLedgerWait = time.Second
 	// maxTurn is the longest wait for a first slot. From half of it, only users with nothing in line get in. So an
 	// accepted build's first step starts within seconds, and a client that is refused need not wait long either.
 	maxTurn = 8 * time.Second
+
+	// maxBehind is how much longer a build may wait for the rebuilds that it inherits, since others share the builders.
+	maxBehind = 5 * time.Second
 
 	// A line is a backlog once it has stood this long, and would take this long to drain.
 	standingBacklog = 15 * time.Second
@@ -38,15 +39,16 @@ const (
 
 // Pressure is what is measured at the moment of a submission.
 type Pressure struct {
-	NoRoom         string        // why the cache takes no new bytes of this user, if so
-	Memory         float64       // the part of the schedulers' budget that cannot be freed
-	EvaluationLine float64       // builds that have lately waited for each processor, where they were fewest
-	LedgerWait     time.Duration // of its oldest proposal
+	NoRoom     string        // why the cache takes no new bytes of this user, if so
+	Memory     float64       // the part of the schedulers' budget that cannot be freed
+	Line       Line          // of the evaluator that would get the build
+	LedgerWait time.Duration // of its oldest proposal
 	// The user's builds that have steps waiting for a slot, and the line that they are in.
 	WaitingBuilds   int
 	Standing, Drain time.Duration // how long that line has stood, and would take to drain
 	Turn            time.Duration // until a newcomer gets a slot
 	PerTurn         time.Duration // what each user ahead of it adds to that
+	Behind          time.Duration // see message.Line
 }
 
 // A Refusal says why, and for how long.
@@ -60,7 +62,7 @@ type Refusal struct {
 type Gate struct {
 	limit      int               // of unfinished builds, up to MaxUnfinished
 	total      int               // unfinished builds
-	window     window            // a lower limit, while the schedulers are overloaded
+	pace       pace              // of admissions, while the schedulers are overloaded
 	unfinished map[string]int    // by user
 	tickets    map[string]ticket // of refused builds, by id; up to maxTickets
 	lastLeft   time.Time         // when a build last ended
@@ -96,6 +98,7 @@ func (g *Gate) Finished(now time.Time) {
 		g.gap += (min(now.Sub(g.lastLeft), longestWait) - g.gap) / smoothing
 	}
 	g.lastLeft = now
+	g.pace.noteEnded()
 }
 
 // Check returns nil if a build may enter.
@@ -104,34 +107,39 @@ func (g *Gate) Check(applicant Applicant, pressure Pressure, now time.Time) *Ref
 	ahead := g.ahead(t, now, true)
 	// It is as if the refused builds had been in line, up to a bound that keeps the real line short.
 	pressure.Turn += time.Duration(ahead)*pressure.PerTurn - min(now.Sub(t.since), maxTurn)
-	if places, _ := g.places(); g.total+ahead >= places {
+	if g.total+ahead >= g.limit || ahead > 0 && g.IsPacing() {
 		ahead = g.ahead(t, now, false)
 	}
 	refusal := g.judge(applicant, ahead, pressure)
 	if refusal == nil {
 		delete(g.tickets, t.ID)
+		g.pace.take()
 	} else {
 		g.keep(t, refusal, now)
 	}
 	return refusal
 }
 
+func (g *Gate) floods(user string) bool {
+	own := g.unfinished[user]
+	return own >= HeavyBuilds && own*heavyPart >= g.total
+}
+
 func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal {
 	own := g.unfinished[applicant.User]
-	floods, limit := own >= HeavyBuilds && own*heavyPart >= g.total, 1.0
+	floods, limit := g.floods(applicant.User), 1.0
 	if floods {
 		limit = heavyShare
 	}
-	places, full := g.places()
 	switch {
-	case full && g.total+ahead >= places:
-		return refuse("the schedulers carry all the builds that they can", g.gap*time.Duration(1+ahead))
+	case g.IsOverdue(pressure.Line, Class{applicant.User, applicant.Priority}),
+		g.pace.lacksPlace(applicant.Priority, ahead, floods):
+		g.pace.impose(applicant.Priority)
+		return refuse("the schedulers carry all the builds that they can", g.pace.timeFor(1+ahead))
 	case g.total+ahead >= g.limit:
 		return refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
 	case max(pressure.Memory, float64(g.total)/MaxUnfinished) >= limit:
 		return refuse("the schedulers have no room for more builds", g.gap*time.Duration(1+own))
-	case pressure.EvaluationLine/maxEvaluationLine >= limit:
-		return refuse("the schedulers get builds faster than they can evaluate them", g.gap*time.Duration(1+own))
 	case float64(pressure.LedgerWait)/float64(maxLedgerWait) >= limit:
 		return refuse("the schedulers are behind in recording results", pressure.LedgerWait)
 	case applicant.AllHits:
@@ -140,6 +148,8 @@ func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal
 		return refuse(pressure.NoRoom, longestWait/2).forSlots()
 	case pressure.Turn >= maxTurn, pressure.Turn >= maxTurn/2 && pressure.WaitingBuilds > 0:
 		return refuse("too many users are waiting for builders", pressure.Turn/2).forSlots()
+	case pressure.Behind >= maxBehind:
+		return refuse("the builders are behind", pressure.Behind/2).forSlots()
 	case floods && pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:
 		return refuse(fmt.Sprintf("%d of your builds are waiting for builders", pressure.WaitingBuilds),
 			pressure.Drain-drainingBacklog).forSlots()

@@ -9,6 +9,9 @@ import (
 // maxTickets bounds the refused builds whose places are remembered. Further ones are at the end of the line.
 const maxTickets = 4096
 
+// mostAhead bounds the count of the builds before one, and so its cost. The rest of the line is a crowd.
+const mostAhead = 64
+
 // crowd is the time within which refused builds count as having come together. Each place that comes free would
 // otherwise stand empty until one certain client returned.
 const crowd = 500 * time.Millisecond
@@ -71,6 +74,9 @@ func (g *Gate) ahead(own ticket, now time.Time, forSlotsToo bool) (builds int) {
 			builds++
 		default:
 			sure[other.User] = true
+		}
+		if builds+len(sure) >= mostAhead {
+			return mostAhead
 		}
 	}
 	if pushes {

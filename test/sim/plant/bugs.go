@@ -540,12 +540,12 @@ var bugs = []bug{
 	},
 	{
 		"hosts: a cell that stays though its ledger lags", "internal/leader/hosts.go",
-		"case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c):", "case false:",
+		"case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c) && mayMove(c.caughtUp):", "case false:",
 		"TestACellLeavesAHostInTrouble",
 	},
 	{
 		"hosts: a cell that stays though it is cut from others", "internal/leader/hosts.go",
-		"case c.cutFor > cutPatience:", "case false:",
+		"case c.cutFor > cutPatience && mayMove(l.now-c.cutFor):", "case false:",
 		"TestACellLeavesAHostInTrouble",
 	},
 	{

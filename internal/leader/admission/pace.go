@@ -1,0 +1,146 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Past their capacity, builds wait in a line at their evaluator. While that is overdue, nothing is let in. But a build
+// reaches the line only once it is configured, which takes seconds, so that rule alone would let in another flood each
+// time. After it has refused a build, others therefore enter at about the rate at which the line drains.
+// See journal/overload.md.
+const (
+	// Overdue is the wait in line from which a build counts against new ones. A rebuild alone causes less.
+	Overdue = 2 * time.Second
+	// fewOverdue builds may only be large, and small ones pass those.
+	fewOverdue = 3
+	// maxDelay is the standing wait behind the line that refuses builds. A build has about ten such waits in a row.
+	maxDelay = 500 * time.Millisecond
+	// fewUnfinished builds are not the cause of such a wait.
+	fewUnfinished = 16
+
+	// rateMemory is how much of the time with a line the rate is measured over.
+	rateMemory = 10 * time.Second
+	// The pace would bring the wait in line to aimedWait within steering. That outlasts a configure step.
+	aimedWait, steering = 500 * time.Millisecond, 12 * time.Second
+	// Without a line the pace rises ever faster. It has doubled after so many times what builds take to reach the line.
+	doubling                          = 3
+	shortestApproach, longestApproach = time.Second, 10 * time.Second
+	// A build inherits the work of the refused ones before it. So below leastRate, in builds a second,
+	// fewer builds are hardly less work. Those that come together share theirs, so leastBurst may.
+	leastRate, leastBurst = 2, 16
+	// burstLength is the time for which unused places are kept.
+	burstLength = 2 * time.Second
+	// paceLasts is how long the pace outlasts its last refusal.
+	paceLasts = 10 * time.Second
+)
+
+// A Class is the builds of one user and priority.
+type Class struct {
+	User     string
+	Priority wire.Priority
+}
+
+// A Line is what waits for one evaluator.
+type Line struct {
+	Overdue map[Class]int // counts builds
+	Delay   time.Duration // that all its work has lately had in the cells or the ledger
+}
+
+// IsOverdue reports whether a line is too long for one more build. Those of a lower priority are not in
+// its way, and neither is another user's flood.
+func (g *Gate) IsOverdue(line Line, own Class) bool {
+	ahead := 0
+	for class, builds := range line.Overdue {
+		passed := class.User != own.User && g.floods(class.User)
+		if class.Priority > own.Priority || class.Priority == own.Priority && !passed {
+			ahead += builds
+		}
+	}
+	return ahead > fewOverdue || line.Delay >= maxDelay && g.total > fewUnfinished
+}
+
+// A pace is a bucket of places, which fills at the measured rate.
+type pace struct {
+	ended, stood float64       // builds and seconds, while there was a line. Both fade with rateMemory
+	wait, dry    time.Duration // in the line, or since there last was one; one of them is 0
+	approach     time.Duration // from a build's acceptance to the line, among the shortest of late
+	places       float64
+	lasts        [wire.Urgent - wire.Batch + 1]time.Duration // for each priority; at first it holds for none
+}
+
+// rate returns builds a second.
+func (p *pace) rate() float64 {
+	const leastStood = 0.1
+	dry := p.dry.Seconds() / (doubling * max(p.approach, shortestApproach)).Seconds()
+	steer := 1 + (aimedWait-p.wait).Seconds()/steering.Seconds()
+	return max(steer*p.ended/max(p.stood, leastStood), leastRate) * (1 + dry*dry*dry)
+}
+
+func (p *pace) burst() float64 { return max(p.rate()*burstLength.Seconds(), leastBurst) }
+
+func (p *pace) noteEnded() {
+	if p.wait > 0 {
+		p.ended++
+	}
+}
+
+// NoteApproach says how long after its acceptance a build has first had to wait in line.
+// Some wait only for later steps, so the short times count more.
+func (g *Gate) NoteApproach(took time.Duration) {
+	const rising, falling = 32, 4
+	switch p, change := &g.pace, min(took, longestApproach)-g.pace.approach; {
+	case p.approach == 0:
+		p.approach = change
+	case change > 0:
+		p.approach += change / rising
+	default:
+		p.approach += change / falling
+	}
+}
+
+// Pass lets time pass. It is told the wait in the line of the evaluator that would get the next build, or 0.
+func (g *Gate) Pass(elapsed, wait time.Duration) {
+	p := &g.pace
+	if p.wait, p.dry = wait, p.dry+elapsed; wait > 0 {
+		kept := math.Exp(-elapsed.Seconds() / rateMemory.Seconds())
+		p.ended, p.stood, p.dry = p.ended*kept, p.stood*kept+elapsed.Seconds(), 0
+	}
+	p.places = min(p.places+p.rate()*elapsed.Seconds(), p.burst())
+	for i := range p.lasts {
+		p.lasts[i] = max(p.lasts[i]-elapsed, 0)
+	}
+}
+
+// IsPacing reports whether builds have lately been refused for the schedulers' sake.
+func (g *Gate) IsPacing() bool { return g.pace.holds(wire.Batch) }
+
+func (p *pace) holds(priority wire.Priority) bool { return p.lasts[priority-wire.Batch] > 0 }
+
+// impose begins or prolongs the pace, for a priority and those below.
+func (p *pace) impose(priority wire.Priority) {
+	if !p.holds(wire.Batch) {
+		p.places = p.burst()
+	}
+	for i := range p.lasts[:priority-wire.Batch+1] {
+		p.lasts[i] = paceLasts
+	}
+}
+
+// lacksPlace keeps places for the builds ahead, and from a flood. That is at most half, since those may never come.
+func (p *pace) lacksPlace(priority wire.Priority, ahead int, floods bool) bool {
+	kept := p.burst() / 2
+	if !floods {
+		kept = min(kept, float64(ahead))
+	}
+	return p.holds(priority) && p.places < 1+kept
+}
+
+func (p *pace) take() { p.places = max(p.places-1, 0) }
+
+// timeFor returns how long so many places take to come.
+func (p *pace) timeFor(places int) time.Duration {
+	return time.Duration(float64(places) / p.rate() * float64(time.Second))
+}

@@ -1,0 +1,28 @@
+package leader
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOneLivingSchedulerLosesWorkAtATime(t *testing.T) {
+	for overloaded, spacing := range map[bool]time.Duration{false: time.Second, true: 10 * time.Second} {
+		var b budget
+		if overloaded {
+			b.noteOverload(0)
+		}
+		if !b.spend("a", 0) || !b.spend("a", 0) || b.spend("b", spacing-TickInterval) || !b.spend("b", spacing) {
+			t.Errorf("overloaded is %v: %+v", overloaded, b)
+		}
+	}
+}
+
+func TestAnOverloadExplainsOnlyTroubleThatCameLater(t *testing.T) {
+	var b budget
+	b.noteOverload(time.Second)
+	b.noteOverload(3 * time.Second)
+	if b.explains(0, 4*time.Second) || !b.explains(2*time.Second, 4*time.Second) ||
+		b.explains(2*time.Second, 12*time.Second) {
+		t.Errorf("%+v", b)
+	}
+}
