@@ -19,6 +19,7 @@ func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
 		git config -f settings "includeIf.gitdir:$PWD/work/.path" "$PWD/included"`
 	const apart = `git init -q --bare r.git; put w/d/a w/d/.env; echo .env >w/.gitignore`
 	const inHook = `git init -q w; put w/d/a w/d/.env; echo /d/.env >w/.gitignore`
+	const elsewhere = `git init -q r; put r/tracked; git -C r add .; ` + apart
 	for _, c := range []struct{ name, script, in, variables, named, want string }{
 		{"behind a link", linked, "work/app", "", ".", "d/a"},
 		{"deep behind a link", linked, "work/app/d", "", ".", "a"},
@@ -36,6 +37,16 @@ func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
 			`; echo .env >w/d/.gitignore`, "w/d", "GIT_DIR=../../r/.git", ".", "a"},
 		{"in a hook that has exported the files", inHook + `; cd w; git add -f .; git checkout-index -a --prefix=../x/src/`,
 			"x", "GIT_DIR=../w/.git", "src", "d/.env d/a"},
+		{"in a hook that has exported an ignored directory", `git init -q w; put w/d/e/a; echo e >w/d/.gitignore; cd w
+			git add -f .; git checkout-index -a --prefix=../x/src/; put ../x/src/d/e/secret`,
+			"x", "GIT_DIR=../w/.git", "src", "d/e/a"},
+		{"named by GIT_DIR alone, with no tracked file", elsewhere, "w", "GIT_DIR=../r/.git", ".", "d/a"},
+		{"likewise, by the repository's own rule", elsewhere + `; echo a >r/.git/info/exclude; put w/b`,
+			"w", "GIT_DIR=../r/.git", ".", "b"},
+		{"likewise, with a clone that has a tracked directory's name", elsewhere + `; put r/e/a; git -C r add .
+			git init -q w/d/e; put w/d/e/secret; echo e >>w/.gitignore`, "w", "GIT_DIR=../r/.git", ".", "d/a"},
+		{"likewise, with a tracked file's name", elsewhere + `; echo other >r/.env; git -C r add .`,
+			"w", "GIT_DIR=../r/.git", ".", "refused"},
 		{"in the hook of a bare repository", apart, "w", "GIT_DIR=.", "d", ".env a"},
 		{"named, and out of reach", apart, "w", "GIT_DIR=../away GIT_WORK_TREE=.", "d", "refused"},
 	} {

@@ -18,6 +18,7 @@ type Checkout struct {
 
 	spelled    string // Top, as the user names it
 	repository string // if variables name it, and no .git does
+	isAstray   bool   // only GIT_DIR makes it one, and its tracked files lie elsewhere; see withoutExported
 
 	index   []string // the tracked paths below Top, sorted
 	indexed bool     // index has been read, or err says why not
@@ -48,9 +49,7 @@ func (all *Checkouts) Around(dir string) *Checkout {
 		c = &Checkout{Top: dir, spelled: all.spellings.of(dir)}
 	case dir == all.NamedTop() && (c == nil || !all.named.isImplied):
 		c = &Checkout{Top: dir, spelled: all.spellings.of(dir), repository: all.named.repository}
-		if all.named.isImplied && c.liesElsewhere() {
-			c = nil
-		}
+		c.isAstray = all.named.isImplied && c.liesElsewhere()
 	case err != nil && (!errors.Is(err, errAstray) || !c.hasAdopted(dir)):
 		c = &Checkout{Top: dir, indexed: true, err: &UnreadableError{dir, err}}
 	}

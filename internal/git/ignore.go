@@ -86,6 +86,9 @@ func (c *Checkout) ignoredAmong(ctx context.Context, paths []string) ([]string, 
 	for i, name := range ignored {
 		ignored[i] = strings.TrimSuffix(c.Top, "/") + strings.TrimPrefix(name, ".")
 	}
+	if err == nil && c.isAstray {
+		return c.withoutExported(ctx, ignored)
+	}
 	return ignored, err
 }
 

@@ -12,4 +12,4 @@
 
 **Cost.** With `GIT_DIR` alone, a look for the first tracked file. A directory that happens to have a file at a tracked path still counts as the work tree, as it does for git. A stricter rule would upload ignored files of a real one.
 
-**What that broke.** A second tester ran a build with `GIT_DIR` alone from a *subdirectory* of the work tree. None of the index's paths was there, so it was no checkout, and an ignored file was uploaded, as in 0.10. A directory now also counts if it has a tracked file and ends with the rest of that file's path. The same test has a row for it. A subdirectory with no tracked file is still taken for no checkout.
+**What that broke.** A second tester ran a build with `GIT_DIR` alone from a *subdirectory* of the work tree. None of the index's paths was there, so it was no checkout, and an ignored file was uploaded, as in 0.10. A directory now also counts if it has a tracked file and ends with the rest of that file's path. The same test has a row for it. A subdirectory with no tracked file [still leaked](git-dir-alone-leaked.md), so this fix is now replaced.
