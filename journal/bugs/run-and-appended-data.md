@@ -6,10 +6,18 @@
 
 **Cause.** The segment with the new run path went after the data. We had noted that as a cost, on the wrong guess that it would do no harm. The run path was only relative to the file, where the built one was absolute.
 
-**Fix.** The section headers, and all that follows them, are repeated after that segment. So the data is found from the end of the file, from the end of those headers, and at its old offset. The copy's absolute directory follows each relative entry, unless its path has a `:` or a `$`.
+**The first fix** repeated the section headers and the data after that segment. A program that searched from its start for a marker, and took all the rest, then got too many bytes. Each way to make the file longer breaks one way to find the data.
 
-**Test.** `TestRunKeepsWhatABuildAppendedToAProgram`.
+**Fix.** A file with anything after its own parts keeps its length, and the data its place. The first of these that fits is taken:
 
-**Cost.** The copy has the data twice.
+1. The run path goes into the zeros after a segment, within its last page. GNU's linker leaves about 2 KB after each of three, by default.
+2. The relative entries alone replace the old text, unless a name shares its end. `$ORIGIN` is shorter than `/build/build`.
+3. `quarry run` fails with the file's name, and advises `CMAKE_BUILD_RPATH_USE_ORIGIN`.
 
-**Open.** A program that searches from its start for a marker, and takes all the rest, gets too many bytes. One that sums its own file gets another sum. Moving the data would help the first, but break programs that know its offset. A refusal would stop all the programs that now work. The script `run-lengthens-a-payload-after-a-marker.sh` shows it. A way to try is to keep the file's length, with the run path in the padding of a segment, where there is any.
+Other files get a new segment, as before. The copy's absolute directory follows each relative entry, unless its path has a `:` or a `$`.
+
+**Tests.** `TestRunKeepsWhatABuildAppendedToAProgram` and `TestAProgramWithAppendedDataKeepsItsLengthOrIsRefused`.
+
+**Cost.** In the first case the text lies outside the section of strings. The loader and gdb do not mind, but `readelf` cannot print it, and a linker may refuse such a library. In the second, a program that copies itself elsewhere lacks its libraries. The third stops a program that may have worked: it takes appended data, a linker that leaves no padding, and libraries some directories away.
+
+**Open.** A program that sums its own file gets another sum, and nothing in the file shows that it does. Only unchanged bytes would do. That takes a variable, which its children inherit, or a mount at `/build`: [both were weighed](run-passes-libraries-on.md). `TestRunKeepsTheSumOfAProgram` is marked for that, and shows that the same option of CMake's avoids it.

@@ -20,4 +20,4 @@
 
 **Tests.** `TestRunLeavesOtherProgramsTheirLibraries` has lost its mark, and `TestRunSetsNoVariableForItsLibraries` is new. Two cases of `TestRunGivesAHelperProgramItsOwnLibraries` wanted the refusal, and now want the right library.
 
-**Cost.** Such a file differs from the one that was built, as one does after CMake has installed it. Its code and data are the same, but it is longer, which matters to [data that a build has appended](run-and-appended-data.md). A copy of 0.10 is written once more.
+**Cost.** Such a file differs from the one that was built, as one does after CMake has installed it. Its code and data are the same, but it is longer, unless [the build has appended data](run-and-appended-data.md). A copy of 0.10 is written once more.
