@@ -12,4 +12,6 @@
 
 **Cost.** The tracer makes two reads for each argument of each program in a custom edge. Other steps pay nothing. That was not timed. A [nested configuration that only tries the flag](nested-probe-of-native.md) is refused too, and so at first was [a filter](filter-of-native.md).
 
-**Not seen.** What runs in the generator, where many projects try the flag and then leave it off. A response file that is gone again when the edge ends, for which `TestTranslationRefusesTheBuildersProcessorInARemovedResponseFile` is marked. And anything in a step that is not traced, or on a builder of 0.10.
+**A response file that the edge removed** was at first missed, since it was read only after the run. The tracer now also reads it while it holds the `exec`, with those that it names: up to 64 files of 4 MiB for an argument. That costs two opens and a read for each, and was not timed. The same test has three rows for it.
+
+**Not seen.** What runs in the generator, where many projects try the flag and then leave it off. And anything in a step that is not traced, or on a builder of 0.10.

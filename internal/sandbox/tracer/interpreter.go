@@ -50,26 +50,34 @@ func (t *trace) execute(spelt string, end ending) {
 	}
 }
 
-// interpreterOf returns nothing for a program that needs none, or that the kernel will not run.
-func (t *trace) interpreterOf(program string) ([]byte, error) {
+// openAsCaller takes an absolute path. It returns nil if the caller would find no file there.
+func (t *trace) openAsCaller(name string, mode uint64) (*os.File, error) {
 	root, err := unix.Open(t.caller()+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(root)
-	how := &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
-	fd, err := unix.Openat2(root, program, how)
+	how := &unix.OpenHow{Flags: mode | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
+	fd, err := unix.Openat2(root, name, how)
 	for tries := 0; err == unix.EAGAIN && tries < 100; tries++ { // any mount or rename on the machine upsets a ".."
-		fd, err = unix.Openat2(root, program, how)
+		fd, err = unix.Openat2(root, name, how)
 	}
 	if err == unix.ENOENT || err == unix.ENOTDIR || err == unix.ENXIO ||
-		err == unix.EACCES && outOfReach(root, program) {
+		err == unix.EACCES && outOfReach(root, name) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	_ = unix.SetNonblock(fd, false) // or else os would offer it to the poller
-	file := os.NewFile(uintptr(fd), program)
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// interpreterOf returns nothing for a program that needs none, or that the kernel will not run.
+func (t *trace) interpreterOf(program string) ([]byte, error) {
+	file, err := t.openAsCaller(program, unix.O_RDONLY|unix.O_NONBLOCK)
+	if file == nil {
+		return nil, err
+	}
 	defer file.Close()
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || info.Mode()&0o111 == 0 {
 		return nil, err
