@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"strings"
 	"testing"
 )
 
@@ -68,11 +69,16 @@ func TestAShardHasItsWholeFixtureAndItsOwnArguments(t *testing.T) {
 }
 
 func TestAProgramThatHeedsNoFilterRunsWholeInEachShard(t *testing.T) {
-	w := suiteCase{
-		cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)",
-		files: names{"g.c": "#include <string.h>\n#define strncmp(a, b, n) 1\n" + fakeGoogleTest},
-	}.write(t)
-	expectTests(t, w, 1, "g (shard 1):failure g (shard 2):failure", "--shards", "2")
+	for name, program := range map[string]string{
+		"ever": "#include <string.h>\n#define strncmp(a, b, n) 1\n" + fakeGoogleTest,
+		// Only this one shows whether it was given a filter.
+		"while it lists": strings.Replace(fakeGoogleTest, "char *minus", "if (lists) filter = 0; char *minus", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := suiteCase{cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)", files: names{"g.c": program}}.write(t)
+			expectTests(t, w, 1, "g (shard 1):failure g (shard 2):failure", "--shards", "2")
+		})
+	}
 }
 
 func TestTheCopyOfRunKeepsNoDeletedDirectory(t *testing.T) {

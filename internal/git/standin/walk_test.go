@@ -227,13 +227,21 @@ func TestTheseCheckoutsGetAnswers(t *testing.T) {
 }
 
 func TestAnUnknownSettingRefusesTheCommandsThatMayReadIt(t *testing.T) {
-	withLaterGit(t, "core.novel log.novel diff.novel status.novel")
-	for setting, line := range map[string]string{"core.novel": "describe", "log.novel": "log -1 --format=%H",
-		"tag.novel": "tag --merged HEAD", "diff.novel": "diff --quiet", "status.novel": "status -s"} {
-		place := stage(t, testkit.GitScript(t, start+"echo >>a.c; git config "+setting+" true"))
-		if got, err := place.Ask(place.Root+"/project", strings.Fields(line)); !strings.Contains(fmt.Sprint(err), setting) {
-			t.Errorf("git %s with %s: got %+v, %v", line, setting, got, err)
-		}
+	for name, listing := range map[string]string{
+		"a later git lists it":  "core.novel log.novel diff.novel status.novel",
+		"git lists no settings": "''; exit 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLaterGit(t, listing)
+			for setting, line := range map[string]string{"core.novel": "describe", "log.novel": "log -1 --format=%H",
+				"tag.novel": "tag --merged HEAD", "diff.novel": "diff --quiet", "status.novel": "status -s"} {
+				place := stage(t, testkit.GitScript(t, start+"echo >>a.c; git config "+setting+" true"))
+				got, err := place.Ask(place.Root+"/project", strings.Fields(line))
+				if !strings.Contains(fmt.Sprint(err), setting) {
+					t.Errorf("git %s with %s: got %+v, %v", line, setting, got, err)
+				}
+			}
+		})
 	}
 }
 
