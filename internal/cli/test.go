@@ -191,8 +191,8 @@ func (t *testCommand) runPlan(ctx context.Context, source client.Source) error {
 		}
 		results, names := plan.Results()
 		if plan.MayLackTests() {
-			t.notef("A program that could not be built may have tests that match. To run only another's, give %s^PROGRAM.",
-				source.File)
+			t.notef("A program or command that could not be built may add tests that match. "+
+				"To run only one program's, give %s^PROGRAM.", source.File)
 		}
 		return t.report(ctx, farm, results, names, names == nil || plan.MayLackTests())
 	})

@@ -19,7 +19,7 @@ type Kind string
 const (
 	Target  Kind = "target"  // one target, in place of the recipe's
 	Headers Kind = "headers" // the generated files that compiles wait for
-	Tests   Kind = "tests"   // "all" and the programs of the tests, edge by edge
+	Tests   Kind = "tests"   // "all", the programs of the tests and what may add tests, edge by edge
 )
 
 // A Goal replaces the targets of a translation.
@@ -105,6 +105,10 @@ type Edge struct {
 	Asks bool `json:",omitempty"`
 	// Extra says that "all" does not need it, but only a program that some test names, or that may list tests.
 	Extra bool `json:",omitempty"`
+	// Adds says that it runs a command of a CMake project's, which may add tests to CTest's list.
+	Adds bool `json:",omitempty"`
+	// Aside says that only the recipe's other targets need it. It is there for the tests that those may add.
+	Aside bool `json:",omitempty"`
 	// Layer and Companion are outputs of the recipe.
 	Layer, Companion string `json:",omitempty"`
 }

@@ -10,5 +10,6 @@
 
 **Test.** `TestTheFirstShardRunsTheCasesThatAreNotListed`. The tests' stand-in for GoogleTest has learnt such filters.
 
-**Cost.** The first shard has all unlisted cases. If the test sets `GTEST_FILTER`, that shard's second listing differs, and it runs the whole test.
-A tester measured that: four shards took 16, 4, 4 and 4 s, where 0.10 took 4 s each. It is open. The others' cases could be added to the negative part of that filter.
+**Cost.** The first shard has all unlisted cases.
+
+**What that broke.** If the test set `GTEST_FILTER`, that shard's flag replaced it. Its second listing differed, and it ran the whole test: a tester measured 16, 4, 4 and 4 s for four shards, where 0.10 took 4 s each. The others' cases now join the negative part of the test's own filter, at no cost. `TestTheFirstShardKeepsTheTestsOwnFilter` shows it. A filter that `main` sets for itself is still unknown to that shard.

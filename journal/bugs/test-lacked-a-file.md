@@ -17,4 +17,6 @@
 
 **Tests.** `TestATestFindsAllThatTheWholeTreeHas`, `TestATestsLookCountsThoughCTestHasMadeItToo` and `TestATestThatWasNotChosenRunsOnce`.
 
-**Marked.** `TestAChosenProgramListsItsCasesOnTheWholeTree`: a program that has a case for each plugin that it finds passes, though that case fails on the whole tree.
+**A list that lacked a file.** A chosen program had a case for each plugin that it found, and passed without the one that fails. GoogleTest registers its cases at every start, so each case makes the same looks as the listing. Now, when a test of a chosen program has missed a file, the tests are listed again with it, and a new one gets its whole tree. With `--detach` they are listed on the whole tree at once. That costs such a command one more build for each round with a miss. `TestAChosenProgramThatMissesAFileListsItsCasesAgain` shows it.
+
+**Marked.** `TestAChosenProgramListsItsCasesOnTheWholeTree` has a program that looks only while it lists. To list on the whole tree would build all of RocksDB's programs for one. To judge the listing's own looks needs the tracer to tell the program's from CTest's, which asks for every other program too.

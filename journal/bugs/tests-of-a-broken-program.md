@@ -6,10 +6,14 @@
 
 **Cause.** The client took the list for complete unless CTest's files had an `include`.
 
-**Fix.** With no choice of tests, the command fails if a custom edge is broken that links one of CMake's programs, or follows one. All other tests still run. Meson's list is fixed when it configures.
+**The first fix** failed the command only if the broken edge linked a program, or followed one. That was a guess too: a script needs no program to add a test.
 
-**What is left.** No one can tell what a command would have done. To fail for every broken custom edge would break the promise that the exit code follows the tests, as when only a manual cannot be built. So a broken command that needs no program, such as a script that adds tests, still gives only the note that a step has failed. So does any of them with `-R`. `TestAllTestsDoNotPassWithoutThoseThatABrokenScriptWouldAdd` is marked for that.
+**Fix.** With no choice of tests, the command fails by the step's name if any command that a CMake project has written cannot be built: a custom command, or one before or after a link. All other tests still run. A broken compile or link that no such command follows still stops only the tests that need it, and Meson's list is fixed when it configures.
 
-**Test.** `TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd`.
+To search the command and its scripts for CTest's file would have spared a broken manual, but reading scripts fails open.
 
-**Cost.** Such a project's command now fails while `ninja` does, even if that edge adds no test.
+**Tests.** `TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd`, its twin for a script, which has lost its mark, and `TestAllTestsPassBesideWhatIsBrokenAndCanAddNone`. One row of `TestATestGetsNoVerdictWithoutAFileThatItLooksFor` has a broken command. Its test must still pass, but the run of all tests now names that step and exits with 1.
+
+**Cost.** Such a project's command fails while `ninja` does, even if only its manual is broken. So does one with a broken library that a custom command waits for.
+
+**A limit.** With a choice of tests, a broken command gives only a note. Take two projects that differ in the line after the one at which a script fails. In one that line adds a matching test, and in the other it does not. No run tells them apart, and a chosen test must be able to pass beside a broken target. `TestAPatternDoesNotPassWithoutTheTestsThatABrokenScriptWouldAdd` is marked for that.

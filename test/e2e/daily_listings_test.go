@@ -40,6 +40,45 @@ func TestAProgramOutsideAllListsItsTests(t *testing.T) {
 	})
 }
 
+// The command declares no output. It also leaves a file, which only the test that it adds may find.
+func TestACommandOutsideAllAddsItsTests(t *testing.T) {
+	const target = "add_executable(v EXCLUDE_FROM_ALL a.c)\nadd_custom_target(more sh ${CMAKE_SOURCE_DIR}/list DEPENDS v)\n"
+	const good, withMore = "add_test(good test ! -e left)\n", "sed -i 's/json all/& more/' build.json"
+	const include = `file(WRITE ${CMAKE_BINARY_DIR}/inc.cmake "include(${CMAKE_BINARY_DIR}/v.cmake OPTIONAL)")
+		set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_BINARY_DIR}/inc.cmake)`
+	const list = `touch left; printf '%s\n' "add_test(bad $PWD/v 1)" 'add_test(finds sh -c "./v && cat left")' `
+	for name, c := range map[string]struct{ cmake, to, others string }{
+		"to an included file": {good + include, ">v.cmake", " good"},
+		"to CTest's own":      {good, ">>CTestTestfile.cmake", " good"},
+		"as the only ones":    {include, ">v.cmake", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := suiteCase{cmake: target + c.cmake, files: names{"list": list + c.to}, prepare: withMore}.write(t)
+			expectTests(t, w, 1, "bad:failure finds"+c.others)
+			expectTests(t, w, 0, "finds"+c.others, "-R", "finds|good")
+			expectTests(t, w, 1, "bad:failure finds", "p/build.json^v")
+		})
+	}
+	t.Run("or fails", func(t *testing.T) {
+		w := suiteCase{cmake: target + good, files: names{"list": "false"}, prepare: withMore}.write(t)
+		expectTests(t, w, 1, "good step CMakeFiles/more:error")
+		expectTests(t, w, 0, "good", "-R", "good")
+	})
+}
+
+// As with GoogleTest, the program finds its cases at each start. One of them needs another target's file, and fails.
+func TestAChosenProgramThatMissesAFileListsItsCasesAgain(t *testing.T) {
+	w := suiteCase{
+		cmake: "include(GoogleTest)\nadd_executable(unit g.c)\nadd_library(plugin MODULE a.c)\n" +
+			"gtest_discover_tests(unit DISCOVERY_MODE PRE_TEST)",
+		files: names{"g.c": "#include <unistd.h>\n" +
+			strings.Replace(fakeGoogleTest, "i < 3", `i < (access("libplugin.so", R_OK) ? 2 : 3)`, 1)},
+	}.write(t)
+	expectTests(t, w, 1, "S.a S.b S.c:failure", "p/build.json^unit")
+	id := w.Quarry("test", "p/build.json^unit", "--detach").Expect(t, 0).Stdout
+	w.Quarry("wait", strings.TrimSpace(id)).Expect(t, 1, "test S.c")
+}
+
 func TestATestGetsItsOwnProgramsThoughTheyHaveVersions(t *testing.T) {
 	w := suiteCase{cmake: `add_executable(own EXCLUDE_FROM_ALL a.c)
 		add_library(l SHARED EXCLUDE_FROM_ALL a.c)
@@ -55,6 +94,20 @@ func TestTheFirstShardRunsTheCasesThatAreNotListed(t *testing.T) {
 		files: names{"g.c": strings.Replace(fakeGoogleTest, "i < 3", "i < (lists ? 2 : 3)", 1)},
 	}.write(t)
 	expectTests(t, w, 1, "g (shard 1):failure g (shard 2)", "--shards", "2")
+}
+
+// The second case fails, and is the second shard's. The last is filtered out.
+func TestTheFirstShardKeepsTheTestsOwnFilter(t *testing.T) {
+	for _, filter := range []string{"S.a:S.b", "-S.c", "S.a:S.b:S.c-S.c"} {
+		t.Run(filter, func(t *testing.T) {
+			w := suiteCase{
+				cmake: "add_executable(g g.c)\nadd_test(NAME g COMMAND g)\n" +
+					"set_tests_properties(g PROPERTIES ENVIRONMENT GTEST_FILTER=" + filter + ")",
+				files: names{"g.c": "#define CASE(name) name[2] != 'a'\n" + fakeGoogleTest},
+			}.write(t)
+			expectTests(t, w, 1, "g (shard 1) g (shard 2):failure", "--shards", "2")
+		})
+	}
 }
 
 // Each program fails in a tree where it has run before.

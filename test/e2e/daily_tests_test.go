@@ -125,6 +125,7 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		cmake, script, want string
 		code                int
+		besides             string // what fails a run of all tests too
 	}{
 		"runs a program":     {cmake: declared, script: "./oth''er", want: "a"},
 		"probes for one":     {cmake: declared, script: "! test -e oth''er", want: "a:failure", code: 1},
@@ -134,7 +135,7 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 		"one that is broken": {cmake: brokenCMake, script: "! test -e us''er", want: "a:error", code: 1},
 		"a by-product beside a broken command": {
 			cmake:  undeclared + "add_custom_target(broken ALL false)\n",
-			script: "cat side.c", want: "a",
+			script: "cat side.c", want: "a", besides: " step CMakeFiles/broken:error",
 		},
 		"one that is replaced": {
 			cmake:  "file(WRITE ${CMAKE_BINARY_DIR}/f old)\nadd_custom_target(e ALL cp ../project/script f)\n",
@@ -151,7 +152,10 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 				files: names{"script": c.script, "broken.c": "#error broken"},
 			}.write(t)
 			expectTests(t, w, c.code, c.want, "-R", "a")
-			expectTests(t, w, c.code, c.want)
+			if c.besides != "" {
+				c.code = 1
+			}
+			expectTests(t, w, c.code, c.want+c.besides)
 		})
 	}
 }
@@ -212,14 +216,15 @@ const fakeGoogleTest = `#include <stdio.h>
 #define CASE(name) (name[2] == 'c')
 #endif
 int main(int c, char **v) {
-	char *filter = 0, *all = getenv("GTEST_TOTAL_SHARDS"), *names[] = {"S.a", "S.b", "S.c"};
+	char *filter = getenv("GTEST_FILTER"), *all = getenv("GTEST_TOTAL_SHARDS"), *names[] = {"S.a", "S.b", "S.c"};
 	int lists = 0, failed = 0;
 	for (int i = 1; i < c; i++) {
 		if (!strcmp(v[i], "--gtest_list_tests")) lists = puts("S.");
-		if (!strncmp(v[i], "--gtest_filter=", 15)) filter = v[i];
+		if (!strncmp(v[i], "--gtest_filter=", 15)) filter = v[i] + 15;
 	}
 	for (int i = 0; i < 3; i++) {
-		if (filter && !strstr(filter, names[i]) != (filter[15] == '-')) continue;
+		char *minus = filter ? strchr(filter, '-') : 0, *first = filter ? strstr(filter, names[i]) : 0;
+		if (minus ? strstr(minus, names[i]) || (minus > filter && !first) : filter && !first) continue;
 		if (lists) printf("  %s\n", names[i] + 2);
 		else if (!all || i % atoi(all) == atoi(getenv("GTEST_SHARD_INDEX"))) failed |= !!(CASE(names[i]));
 	}

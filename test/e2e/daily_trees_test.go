@@ -134,13 +134,35 @@ func TestAFailureIsNotBlamedOnTimesAfterAFewRuns(t *testing.T) {
 	contains(t, "failure", expectTests(t, w, 1, "a:failure").Failure.Message, "passed by chance")
 }
 
+var brokenListing = suiteCase{
+	cmake: "add_test(good app)\nadd_custom_target(listing ALL sh ${CMAKE_SOURCE_DIR}/list)",
+	files: names{"list": `cat absent && echo "add_test(bad false)" >>CTestTestfile.cmake`},
+}
+
 func TestAllTestsDoNotPassWithoutThoseThatABrokenScriptWouldAdd(t *testing.T) {
-	testkit.KnownBug(t, "tests-of-a-broken-program", "the command has passed")
-	w := suiteCase{
-		cmake: "add_test(good app)\nadd_custom_target(listing ALL sh ${CMAKE_SOURCE_DIR}/list)",
-		files: names{"list": `cat absent && echo "add_test(bad false)" >>CTestTestfile.cmake`},
-	}.write(t)
-	if w.Quarry("test", "p/build.json").Code == 0 {
+	w := brokenListing.write(t)
+	expectTests(t, w, 1, "good step CMakeFiles/listing:error")
+	expectTests(t, w, 0, "good", "-R", "good")
+}
+
+func TestAPatternDoesNotPassWithoutTheTestsThatABrokenScriptWouldAdd(t *testing.T) {
+	testkit.KnownLimit(t, "tests-of-a-broken-program", "the command has passed")
+	if brokenListing.write(t).Quarry("test", "p/build.json", "-R", "good|bad").Code == 0 {
 		t.Error("the command has passed")
+	}
+}
+
+func TestAllTestsPassBesideWhatIsBrokenAndCanAddNone(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"a library": {cmake: "add_test(good app)\nadd_library(l SHARED broken.c)\n" +
+			"set_target_properties(l PROPERTIES VERSION 1.2)\nadd_custom_target(unasked false)"},
+		"a command of Meson's": {
+			meson: "test('good', app)\ncustom_target('broken', output: 'b', command: 'false', build_by_default: true)",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.files = names{"broken.c": "#error"}
+			expectTests(t, c.write(t), 0, "good")
+		})
 	}
 }

@@ -56,6 +56,7 @@ type Translation struct {
 	goal       goal.Goal
 	targets    []*manifest.Node
 	inAll      []bool  // by edge; only for the goal Tests
+	forTests   []bool  // likewise: those, and the edges of the tests' programs
 	units      []*unit // each after those that the manifest has it need
 	unitOf     map[*manifest.Edge]*unit
 	tools      *tools
@@ -72,9 +73,10 @@ type Translation struct {
 	runs  map[*translate.Step]offline.Run
 	waits map[string]int // see waitFor
 
-	callsMeson   bool // some edge needs its private records
-	asksPrograms bool // see goal.Graph
-	rehearsal    offline.Rehearsal
+	callsMeson    bool // some edge needs its private records
+	asksPrograms  bool // see goal.Graph
+	hasFixedTests bool // as under Meson, which lists them when it configures
+	rehearsal     offline.Rehearsal
 }
 
 // Translate changes nothing. Each of its errors is a fault of the project or of the request.

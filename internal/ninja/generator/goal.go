@@ -32,16 +32,14 @@ func (x *Translation) chooseTargets() (err error) {
 		return x.chooseTarget(x.goal.Target)
 	}
 	names := x.Targets
-	if x.goal.Kind == goal.Tests && slices.Contains(names, "all") { // the recipe's other targets are no test's business
+	if x.goal.Kind == goal.Tests && slices.Contains(names, "all") { // the recipe's other targets may only add tests
 		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name != "all" && name != MesonsTests })
 	}
 	if x.targets, err = x.Graph.Targets(names); err != nil || x.goal.Kind != goal.Tests {
 		return err
 	}
-	all, err := x.Graph.Needed(x.targets)
-	x.inAll = make([]bool, len(x.Graph.Edges))
-	for _, edge := range all {
-		x.inAll[edge.ID] = true
+	if x.inAll, err = x.neededEdges(); err != nil {
+		return err
 	}
 	names, x.asksPrograms = suite.SkimCTest(x.Dir)
 	if x.goal.Target != "" {
@@ -52,8 +50,31 @@ func (x *Translation) chooseTargets() (err error) {
 			x.targets = append(x.targets, node)
 		}
 	}
-	x.addRecipesPrograms()
+	var others []*manifest.Edge // what the recipe builds beyond "all"
+	for _, name := range x.Targets {
+		targets, _ := x.Graph.Targets([]string{name}) // one that the manifest cannot build has no edges
+		edges, _ := x.Graph.Needed(targets)
+		others = append(others, slices.DeleteFunc(edges, func(edge *manifest.Edge) bool { return x.inAll[edge.ID] })...)
+	}
+	x.addPrograms(others)
+	x.forTests, err = x.neededEdges()
+	x.hasFixedTests = x.exists(suite.MesonListing)
+	for _, edge := range others {
+		if x.mayAddTests(edge) {
+			x.targets = append(x.targets, edge.AllOutputs()[0])
+		}
+	}
 	return err
+}
+
+// neededEdges says of each edge whether the targets so far need it.
+func (x *Translation) neededEdges() ([]bool, error) {
+	edges, err := x.Graph.Needed(x.targets)
+	isNeeded := make([]bool, len(x.Graph.Edges))
+	for _, edge := range edges {
+		isNeeded[edge.ID] = true
+	}
+	return isNeeded, err
 }
 
 // isLinked reports whether CMake makes a file as a program or a library, or as another name of one with a version.
@@ -61,21 +82,24 @@ func isLinked(node *manifest.Node) bool {
 	return strings.Contains(node.Producer.Rule, "_LINKER_") || strings.HasPrefix(node.Producer.Rule, "CMAKE_SYMLINK_")
 }
 
-// addRecipesPrograms adds the programs and scripts that the recipe builds beyond "all", if they may add tests.
-func (x *Translation) addRecipesPrograms() {
-	for _, name := range x.Targets {
-		targets, _ := x.Graph.Targets([]string{name}) // one that the manifest cannot build has no programs
-		edges, _ := x.Graph.Needed(targets)
-		for _, edge := range edges {
-			// The commands that follow a link with a version are on the edge of its other name.
-			links := linksProgram(edge) || strings.HasPrefix(edge.Rule, "CMAKE_SYMLINK_EXECUTABLE")
-			if x.inAll[edge.ID] || !links && !slices.ContainsFunc(edge.AllOutputs(), isCMakeScript) {
-				continue
-			} else if x.asksPrograms = x.asksPrograms || !onlyLists(edge); x.asksPrograms {
-				x.targets = append(x.targets, edge.AllOutputs()[0])
-			}
+// addPrograms adds the programs and scripts among some edges, if they may add tests.
+func (x *Translation) addPrograms(edges []*manifest.Edge) {
+	for _, edge := range edges {
+		// The commands that follow a link with a version are on the edge of its other name.
+		links := linksProgram(edge) || strings.HasPrefix(edge.Rule, "CMAKE_SYMLINK_EXECUTABLE")
+		if !links && !slices.ContainsFunc(edge.AllOutputs(), isCMakeScript) {
+			continue
+		} else if x.asksPrograms = x.asksPrograms || !onlyLists(edge); x.asksPrograms {
+			x.targets = append(x.targets, edge.AllOutputs()[0])
 		}
 	}
+}
+
+// mayAddTests reports whether an edge has a command that the project has written. Only running that tells what it does.
+// The outputs of CMake's own targets, such as "test" and "package", end with .util.
+func (x *Translation) mayAddTests(edge *manifest.Edge) bool {
+	isCommand := edge.Rule == "CUSTOM_COMMAND" && path.Ext(edge.AllOutputs()[0].Path) != ".util"
+	return !x.hasFixedTests && (isCommand || strings.Trim(edge.Binding("PRE_LINK")+edge.Binding("POST_BUILD"), ":") != "")
 }
 
 func isCMakeScript(node *manifest.Node) bool { return path.Ext(node.Path) == ".cmake" }
@@ -262,6 +286,8 @@ func (x *Translation) graph() *goal.Graph {
 		hasProgram[u] = slices.ContainsFunc(u.edges, linksProgram) ||
 			slices.ContainsFunc(u.needs, func(need *unit) bool { return hasProgram[need] })
 		edge.Asks = edge.Custom && hasProgram[u]
+		edge.Adds = edge.Asks || slices.ContainsFunc(u.edges, x.mayAddTests)
+		edge.Aside = !slices.ContainsFunc(u.edges, func(edge *manifest.Edge) bool { return x.forTests[edge.ID] })
 		edge.Files, edge.Waits = slices.Concat(x.unitFiles(u), x.plan.Edges[u.index].Others), min(len(u.waits), 1)
 		edge.Lists, edge.Extra = !u.together && listsTests(u.edges[0]) && onlyLists(u.edges[0]), x.isExtra(u)
 	}

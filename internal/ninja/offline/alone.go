@@ -42,6 +42,8 @@ type Alone struct {
 	Only  []string `json:",omitempty"` // if set, the Key of each test that will run
 	// Pretends puts an empty program at each output, since CTest tells no command whose program it cannot find.
 	Pretends bool `json:",omitempty"`
+	// MayBeEmpty says that another tree may have tests, if this one has none.
+	MayBeEmpty bool `json:",omitempty"`
 }
 
 // Listed is a test, as a client needs to know it.

@@ -128,7 +128,7 @@ func (l Listing) write() error {
 	list := func() (err error) { tests, err = findTests(); return err }
 	if err := links.around(func() error { return borrowed.around(list) }); err != nil {
 		return err
-	} else if len(tests) == 0 {
+	} else if len(tests) == 0 && (l.Alone == nil || !l.Alone.MayBeEmpty) {
 		return errNoTests
 	}
 	const tree, all = "|built", "|passed"

@@ -5,6 +5,7 @@ package suite
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,7 +63,7 @@ func (t *Test) Launch(launcher []string, s Shard) error {
 func (s Shard) Flags(command []string, dir string) ([]string, error) {
 	const longestArgument = 100_000
 	all := casesOf(command)
-	own, filter := s.share(all)
+	own, filter := s.share(all, os.Getenv("GTEST_FILTER"))
 	flag := "--gtest_filter=" + filter
 	if len(flag) > longestArgument {
 		if err := os.WriteFile(dir+"/cases", []byte(flag+"\n"), 0o644); err != nil {
@@ -77,9 +78,9 @@ func (s Shard) Flags(command []string, dir string) ([]string, error) {
 	return nil, nil
 }
 
-// share returns the shard's cases, and its filter. The first shard's only leaves out the others' cases, so that it
-// also runs those that the program does not list.
-func (s Shard) share(all []string) (own []string, filter string) {
+// share returns the shard's cases, and its filter. The first shard's is the test's own, less the others' cases, so that
+// it also runs those that the program does not list.
+func (s Shard) share(all []string, given string) (own []string, filter string) {
 	const none = "." // no case has that name
 	var others []string
 	for i, name := range all {
@@ -90,7 +91,8 @@ func (s Shard) share(all []string) (own []string, filter string) {
 		}
 	}
 	if s.Index == 0 {
-		return own, "-" + strings.Join(append(others, none), ":")
+		taken, left, _ := strings.Cut(given, "-")
+		return own, taken + "-" + strings.Join(append(others, cmp.Or(left, none)), ":")
 	}
 	return own, strings.Join(append(own, none), ":")
 }

@@ -17,19 +17,29 @@ import (
 
 type graph struct {
 	goal.Graph
-	maker           map[string]int   // by file
-	fillers         map[string][]int // by directory: the edges with a file in it, or below
-	all, extra      *big.Int         // those of the target "all", and the others
-	custom, listing *big.Int
+	maker                   map[string]int   // by file
+	fillers                 map[string][]int // by directory: the edges with a file in it, or below
+	all, extra, aside       *big.Int         // each edge is in one of these
+	custom, listing, adding *big.Int
 }
 
 func newGraph(g goal.Graph) *graph {
-	indexed := &graph{g, map[string]int{}, map[string][]int{}, new(big.Int), new(big.Int), new(big.Int), new(big.Int)}
+	indexed := &graph{
+		Graph: g, maker: map[string]int{}, fillers: map[string][]int{},
+		all: new(big.Int), extra: new(big.Int), aside: new(big.Int),
+		custom: new(big.Int), listing: new(big.Int), adding: new(big.Int),
+	}
 	for i, edge := range g.Edges {
-		if edge.Extra {
+		switch {
+		case edge.Aside:
+			indexed.aside.SetBit(indexed.aside, i, 1)
+		case edge.Extra:
 			indexed.extra.SetBit(indexed.extra, i, 1)
-		} else {
+		default:
 			indexed.all.SetBit(indexed.all, i, 1)
+		}
+		if edge.Adds {
+			indexed.adding.SetBit(indexed.adding, i, 1)
 		}
 		if edge.Custom {
 			indexed.custom.SetBit(indexed.custom, i, 1)
@@ -73,7 +83,8 @@ func (g *graph) makers(files []string) *big.Int {
 func (g *graph) withListings(edges *big.Int) *big.Int {
 	set := new(big.Int).Set(edges)
 	for i, edge := range g.Edges {
-		if edge.Extra && edge.Asks && slices.ContainsFunc(edge.Needs, func(need int) bool { return edges.Bit(need) == 1 }) {
+		follows := slices.ContainsFunc(edge.Needs, func(need int) bool { return edges.Bit(need) == 1 })
+		if follows && edge.Asks && g.extra.Bit(i) == 1 {
 			set.SetBit(set, i, 1)
 		}
 	}

@@ -5,6 +5,9 @@
 // be built, and its own programs. If the user has chosen some tests, each first gets only the edges that it names. Its
 // verdict then counts only if it has looked at nothing that the whole tree could have otherwise. Or else it runs again
 // in a further round. See journal/daily-tests.md.
+//
+// If the recipe has commands beyond "all", one more round lists the tests after those. Only a test that is new in that
+// list gets what they have done.
 package testplan
 
 import (
@@ -71,6 +74,7 @@ type test struct {
 	misses  int      // how often it has looked for more
 	wants   []string // the declared files that it has missed
 	isWide  bool     // it needs its whole tree
+	isAdded bool     // by a command beyond "all"
 	other   string   // a path that it has missed, and that only a broken custom edge could make
 	given   *big.Int // in its last round
 	results []junit.Run
@@ -82,13 +86,14 @@ type Plan struct {
 	project     *project.Project
 	choice      Choice
 	goal        goal.Goal
-	graph       *graph   // nil until the next round has got it
-	broken      []string // the edges that have failed
-	targetFiles []string // those of the chosen program
-	names       []string // of all tests; nil until then
-	tests       []*test  // the chosen ones
-	running     []*test  // those that the present round judges
-	stuck       bool     // a round has failed, and the next would be the same
+	graph       *graph           // nil until the next round has got it
+	broken      []string         // the edges that have failed
+	targetFiles []string         // those of the chosen program
+	firstList   []offline.Listed // without the commands beyond "all"; nil until then
+	names       []string         // of all tests; nil until then
+	tests       []*test          // the chosen ones
+	running     []*test          // those that the present round judges
+	stuck       bool             // a round has failed, and the next would be the same
 }
 
 // New returns a plan that has had no round.
@@ -112,11 +117,30 @@ func (p *Plan) Next() (*Round, error) {
 	case p.choice.Target != "" && len(p.targetFiles) == 0:
 		return nil, fmt.Errorf("the project builds no program %q", p.choice.Target)
 	case p.names == nil:
-		given := p.graph.withNeeds(without(union(p.toList(), p.changers()), p.graph.blocked(p.broken, true)))
-		return &Round{Recipe: p.newWriter().listRecipe(offline.Alone{Given: given, Pretends: !p.graph.AsksPrograms})}, nil
+		return p.nextListing(), nil
 	}
 	return p.nextTests(), nil
 }
+
+func (p *Plan) nextListing() *Round {
+	edges, alone := union(p.toList(), p.changers()), offline.Alone{Pretends: !p.graph.AsksPrograms}
+	if p.choice.OneRound && p.listsOnPart() {
+		edges = union(edges, p.graph.all)
+	}
+	for _, t := range p.tests {
+		edges = union(edges, without(p.wanted(t), p.graph.aside))
+	}
+	if p.firstList == nil {
+		alone.MayBeEmpty = p.graph.aside.Sign() != 0
+	} else {
+		edges = union(edges, p.graph.aside)
+	}
+	alone.Given = p.graph.withNeeds(without(edges, p.graph.blocked(p.broken, true)))
+	return &Round{Recipe: p.newWriter().listRecipe(alone)}
+}
+
+// listsOnPart reports whether a program may be asked for its tests without all of "all".
+func (p *Plan) listsOnPart() bool { return p.graph.AsksPrograms && p.choice.Target != "" }
 
 // lacksTarget reports whether the chosen program may list tests, and is not in the graph. The goal names it only then,
 // since the project is configured again for each goal.
@@ -129,7 +153,7 @@ func (p *Plan) toList() *big.Int {
 	if !p.graph.AsksPrograms {
 		return new(big.Int)
 	} else if p.choice.Target != "" {
-		return p.graph.makers(p.targetFiles)
+		return without(p.graph.makers(p.targetFiles), p.graph.aside)
 	}
 	return union(p.graph.all, p.graph.extra) // CTest tells no command whose program it cannot find
 }
@@ -142,7 +166,7 @@ func (p *Plan) waitsInVain() bool {
 	}
 	wanted := new(big.Int)
 	if p.names == nil {
-		wanted.And(p.toList(), p.graph.custom)
+		wanted.And(union(p.toList(), p.graph.aside), p.graph.custom)
 	}
 	for _, t := range p.tests {
 		if !t.isDone {
@@ -154,7 +178,11 @@ func (p *Plan) waitsInVain() bool {
 
 // whole returns the edges of a test's whole tree, broken or not.
 func (p *Plan) whole(t *test) *big.Int {
-	if own := common(p.graph.makers(t.Needs), p.graph.extra); own.Sign() != 0 {
+	own := common(p.graph.makers(t.Needs), p.graph.extra)
+	if t.isAdded {
+		own = union(own, p.graph.aside)
+	}
+	if own.Sign() != 0 {
 		return union(p.graph.all, p.graph.withNeeds(p.graph.withListings(own)))
 	}
 	return p.graph.all
@@ -251,25 +279,42 @@ func (p *Plan) Take(o Outcome) (void []string, err error) {
 		}
 	}
 	if p.names != nil {
-		return p.judge(o), nil
+		if void = p.judge(o); void != nil && p.listsOnPart() { // the program may have more cases with what it has missed
+			p.firstList, p.names = nil, nil
+		}
+		return void, nil
 	} else if o.Answer == nil {
 		p.stuck = len(p.broken) == known
 		return nil, nil
 	}
-	var list []offline.Listed
-	err = json.Unmarshal(o.Answer, &list)
-	p.choose(list)
+	list := []offline.Listed{}
+	if err = json.Unmarshal(o.Answer, &list); p.firstList != nil {
+		p.choose(list)
+	} else if p.firstList = list; p.graph.aside.Sign() == 0 {
+		p.choose(nil)
+	}
 	return nil, err
 }
 
-func (p *Plan) choose(list []offline.Listed) {
+// choose takes the list that follows the commands beyond "all".
+func (p *Plan) choose(second []offline.Listed) {
 	p.names = []string{}
+	isFirst, isChosen := map[string]bool{}, map[string]bool{}
+	for _, t := range p.tests {
+		isChosen[t.Name] = true
+	}
+	for _, listed := range p.firstList {
+		isFirst[listed.Name] = true
+	}
+	added := slices.DeleteFunc(second, func(listed offline.Listed) bool { return isFirst[listed.Name] })
 	isTarget := func(file string) bool { return slices.Contains(p.targetFiles, file) }
-	for _, listed := range list {
+	for _, listed := range slices.Concat(p.firstList, added) {
 		p.names = append(p.names, listed.Declared)
-		if p.matches(listed) &&
+		if p.matches(listed) && !isChosen[listed.Name] &&
 			(p.choice.Target == "" || slices.ContainsFunc(listed.Names, isTarget)) {
-			p.tests = append(p.tests, &test{Listed: listed, isWide: p.choice.isAll() || listed.Builds || p.choice.OneRound})
+			t := &test{Listed: listed, isAdded: !isFirst[listed.Name]}
+			t.isWide = p.choice.isAll() || listed.Builds || p.choice.OneRound || t.isAdded || len(isChosen) > 0
+			p.tests = append(p.tests, t)
 		}
 	}
 }
@@ -346,10 +391,8 @@ func (p *Plan) MayLackTests() bool {
 	}
 	blocked := p.graph.blocked(p.broken, true)
 	wouldPass := !slices.ContainsFunc(p.tests, func(t *test) bool { return !t.hasPassed() })
-	for i, edge := range p.graph.Edges {
-		if wouldPass && p.choice.isAll() && edge.Asks && blocked.Bit(i) == 1 {
-			return true
-		}
+	if wouldPass && p.choice.isAll() && meet(p.graph.adding, blocked) {
+		return true
 	}
 	lacking := common(p.toList(), blocked)
 	if lacking.Sign() == 0 || p.choice.Pattern == nil {

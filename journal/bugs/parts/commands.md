@@ -79,7 +79,7 @@
 | [An edit that was undone during a scan got a clean version](../stash-during-a-scan.md) | The files are looked at again after git has answered. |
 | [A relative path in an option of `init` led nowhere](../init-relative-path.md) | the tools started above the project |
 | [`init` refused options that only had two dots](../init-refused-dots.md) | a parent always exists |
-| [`quarry run` buried data that a build had appended](../run-and-appended-data.md) | it is repeated at the end; open for a search from the start |
+| [`quarry run` buried data that a build had appended](../run-and-appended-data.md) | The file keeps its length. Open for a program that sums itself. |
 | [`quarry run` started another program than the one named](../meson-name-taken-for-a-path.md) | one meaning of a name overwrote the other |
 | [A shard reached a test's fixtures and children](../shards-reached-children.md) | the cases are named on the command line |
 | [The copy of `quarry run` kept a deleted directory](../run-kept-a-directory.md) | only files were removed |
@@ -89,7 +89,7 @@
 | [`quarry compare` with a build that 0.9 pinned lists every inner step](../compare-with-an-old-pin.md) | open |
 | [The alert for added waits fires on an idle farm](../second-runs-count-as-waits.md) | open |
 | [`quarry replay` calls another failure the same as the cluster's](../replay-compares-only-names.md) | open |
-| [`quarry test` passed without the tests of a broken program](../tests-of-a-broken-program.md) | A broken command that follows a program may have added tests. |
+| [`quarry test` passed without the tests of a broken program](../tests-of-a-broken-program.md) | Any broken command may have added tests. A limit with `-R`. |
 | [A flaky test passed, though two of its runs had failed](../flaky-test-blamed-on-times.md) | Four runs were too few to blame the sources' times. |
 | [A retried job was refused its key](../key-refused-for-gits-answers.md) | Git's answers, the client's program and the settings are not held against it. |
 | [An older `quarry test --supersede` cancelled a newer commit's](../older-test-supersedes-the-newer.md) | Its later builds have the place of its first. |
@@ -97,7 +97,8 @@
 | [A repeated key gave a shallow clone's version to a full clone](../key-kept-a-shallow-version.md) | The history is compared too. |
 | [After a tag, a job's second retry cancelled the build of its first](../retry-cancelled-its-own-build.md) | A failed build is compared before it is replaced. |
 | [After an upgrade, a retried `quarry test --key` exited with 2](../upgraded-test-refused-its-key.md) | Another program's recipe gets a key of its own. |
-| [In a hook of a linked worktree, an exported tree lost a source](../export-in-a-hook-lost-a-source.md) | `GIT_DIR` alone names no directory that has none of the tracked files. |
+| [In a hook of a linked worktree, an exported tree lost a source](../export-in-a-hook-lost-a-source.md) | Copies of tracked files are taken. |
+| [With `GIT_DIR` alone, ignored files were uploaded](../git-dir-alone-leaked.md) | The directory is a checkout, as it is for git. |
 | [`timeline` gives the time after the last step to no step](../timeline-loses-its-tail.md) | open |
 | [Usage forgets the steps from before a failover](../usage-forgets-at-a-failover.md) | open |
 | [Usage misses a shortage of memory](../usage-misses-short-memory.md) | open |

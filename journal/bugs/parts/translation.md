@@ -87,7 +87,7 @@
 | [For Go, `init --no-git` still sends the commit's hash](../go-no-git-sends-the-commit.md) | open |
 | [`vendor --mirror` does not help a crate whose index is not on HTTP](../cargo-mirror-and-git-index.md) | open |
 | [`quarry run` gave a Go program the system's library](../go-run-loads-the-system.md) | Its copy knows which directory stands for the project. |
-| [`-march=native` behind a script was not refused](../native-behind-a-script.md) | The tracer notes such arguments. Open for a response file that is removed again. |
+| [`-march=native` behind a script was not refused](../native-behind-a-script.md) | The tracer notes such arguments, and reads response files. |
 | [A script that only filtered out `-march=native` was refused](../filter-of-native.md) | Tools for text may be given it. |
 | [A nested configuration that only tries that flag is refused](../nested-probe-of-native.md) | Open. |
 | [The install of a nested build fails `--check`](../nested-install-varies.md) | Open. A time that is cut to seconds gets a tick that follows the clock. |
@@ -103,4 +103,4 @@
 | [A cleanup that cannot run goes unnamed beside another failure](../cleanup-goes-unnamed.md) | open |
 | [A program outside `all` listed no tests](../excluded-program-listed-no-tests.md) | The listing gets the recipe's programs, and a chosen one. |
 | [A test's program was not built if it had a version](../versioned-test-program-not-built.md) | CMake's symbolic links count as its links do. |
-| [`quarry test` passes without the tests that a custom target outside `all` lists](../custom-target-lists-no-tests.md) | open |
+| [`quarry test` passed without the tests that a custom target outside `all` lists](../custom-target-lists-no-tests.md) | The tests are listed again after such commands. |
