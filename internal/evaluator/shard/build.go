@@ -186,10 +186,10 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 	if b.blocked && s.maySend(b) {
 		s.noteChanged(b)
 	}
+	if e == nil || e.resting { // one that is stuck at the cache gains nothing by answers
+		s.noteProgress(b)
+	}
 	if e != nil { // also without news: it may wait for room
-		if e.resting {
-			s.line.noteProgress(b)
-		}
 		s.wake(e)
 	} else if b.answered = b.evicted; b.evicted && (b.open() == 0 || anyFailed) {
 		s.revive(b)

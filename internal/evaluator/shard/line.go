@@ -23,8 +23,8 @@ const (
 	placeTicks = 10
 	// dormantTicks is how long a build must have had no news until others may have its memory.
 	dormantTicks = 50
-	// A user's builds may hold up to partFactor times what is free, which is three quarters for one alone.
-	partFactor = 3
+	// floodBuilds is the most that a user may have in line without flooding it.
+	floodBuilds = 32
 )
 
 type line struct {
@@ -32,6 +32,7 @@ type line struct {
 	waiting map[*share]bool     // those with builds in line
 	placed  []*build            // see mostPlaces
 	held    int64               // by all shares
+	flooded bool                // the last turn went to a user who floods
 	peaks   int64               // of the builds in line that have no evaluation
 	// As of the last tick: the builds in line that wait for this scheduler, and whether most memory waits for builders.
 	standing int
@@ -73,13 +74,13 @@ func (l *line) add(b *build, request *wire.BuildRequest) {
 	b.share.builds++
 }
 
-// remove takes a build that holds no memory.
 func (l *line) remove(b *build) {
 	if b.share == nil {
 		return
 	}
 	l.leave(b)
 	l.vacate(b)
+	l.count(b, 0)
 	if b.share.builds--; b.share.builds == 0 {
 		delete(l.shares, b.share.shareKey)
 	}
@@ -96,7 +97,7 @@ func (l *line) join(b *build) {
 	if sh := b.share; !b.inLine {
 		b.inLine, sh.line, l.waiting[sh] = true, slices.Insert(sh.line, sh.find(b), b), true
 		l.vacate(b)
-		l.recount(b)
+		l.count(b, 0)
 	}
 }
 
@@ -118,21 +119,39 @@ func (l *line) vacate(b *build) {
 
 func (b *build) isDormant() bool { return b.quiet >= dormantTicks }
 
-// recount follows each change of what a build holds, and of whether that counts.
-func (l *line) recount(b *build) {
+// holds returns the memory of a build's evaluation, or that of its wants if they take more of their own budget. They
+// are scaled so that the line stops at three quarters of that, which also bounds the waiters of a rebuild's steps.
+func (s *Shard) holds(b *build) int64 {
+	wants := int64(b.open())*wantBytes + b.wants.bytes()
+	if b.account != nil {
+		wants += b.account.bytes
+	}
+	bytes := int64(float64(wants) / float64(s.wantsBudget()) * float64(s.lineBudget()) * 4 / 3)
+	if b.evaluation != nil {
+		return max(bytes, b.evaluation.bytes)
+	}
+	return bytes
+}
+
+// recount follows a change of what a build holds, or of whether that counts. Each tick makes up for those that it misses.
+func (s *Shard) recount(b *build) {
 	if b.share == nil {
 		return
 	}
 	var bytes int64
-	if b.evaluation != nil && !b.inLine && !b.isDormant() {
-		bytes = b.evaluation.bytes
+	if !b.inLine && !b.isDormant() {
+		bytes = s.holds(b)
 	}
+	s.line.count(b, bytes)
+}
+
+func (l *line) count(b *build, bytes int64) {
 	b.share.held, l.held, b.counted = b.share.held+bytes-b.counted, l.held+bytes-b.counted, bytes
 }
 
-func (l *line) noteProgress(b *build) {
+func (s *Shard) noteProgress(b *build) {
 	b.quiet = 0
-	l.recount(b)
+	s.recount(b)
 }
 
 // mayOpen is evaluator.Build's.
@@ -152,10 +171,12 @@ func (e *Evaluation) mayOpen(steps int) bool {
 	return b.large
 }
 
-// free returns the memory that the line has yet to give. It keeps a quarter back, into which builds may grow.
-func (s *Shard) free() int64 { return s.config.BuildsBytes - s.config.BuildsBytes/4 - s.line.held }
+// lineBudget is the memory that the line gives out. It keeps half back, into which builds may grow.
+func (s *Shard) lineBudget() int64 { return (s.config.BuildsBytes + 1) / 2 }
 
-func (s *Shard) hasMemoryFor(sh *share) bool { return sh.held < partFactor*s.free() }
+func (s *Shard) free() int64 { return s.lineBudget() - s.line.held }
+
+func (s *Shard) hasFilledItsPart(sh *share) bool { return 4*sh.held >= 3*s.lineBudget() }
 
 // mostPlaces leaves the processors enough to do while builds wait for the cache.
 func (s *Shard) mostPlaces() int { return 16 + 4*s.config.Processors }
@@ -168,21 +189,21 @@ func (s *Shard) hasPlace() bool {
 			working += count(activity == Evaluating || activity == AwaitingProcessor)
 		}
 	}
-	most := max(2*s.config.Processors, 4)
-	if int(l.queued.Load()) >= most { // those under way have enough to do, but must not stop all others
+	most := s.config.Processors + 1
+	if int(l.queued.Load()) >= 2*most { // those under way have enough to do, but must not stop all others
 		most = 1
 	}
 	return working < most && len(l.placed) < s.mostPlaces()
 }
 
-// next returns the build whose turn it is, or nil. That goes by priority, then to the user who has fewest builds out
-// of line, and then by age.
+// next returns the build whose turn it is, or nil. That goes by priority, and then by age, since a build that is
+// evaluated beside its neighbours costs a tenth as much. But users who flood the line get only every other turn.
 func (s *Shard) next() *build {
 	var best *share
+	yields := func(sh *share) int { return count(s.line.flooded && sh.floods()) }
 	for sh := range s.line.waiting {
-		if s.hasMemoryFor(sh) && (best == nil || cmp.Or(
-			cmp.Compare(best.priority, sh.priority), cmp.Compare(sh.builds-len(sh.line), best.builds-len(best.line)),
-			byAge(sh.line[0], best.line[0]),
+		if !s.hasFilledItsPart(sh) && (best == nil || cmp.Or(
+			cmp.Compare(best.priority, sh.priority), yields(sh)-yields(best), byAge(sh.line[0], best.line[0]),
 		) < 0) {
 			best = sh
 		}
@@ -193,6 +214,8 @@ func (s *Shard) next() *build {
 	return best.line[0]
 }
 
+func (sh *share) floods() bool { return len(sh.line) > floodBuilds }
+
 // advance lets builds leave the line for as long as there is room. An evicted one gets all that it needed last time,
 // so that such builds do not evict each other in turn.
 func (s *Shard) advance() {
@@ -201,8 +224,9 @@ func (s *Shard) advance() {
 		if b == nil || b.evaluation == nil && !s.makeRoom(b.peak, lastHandle) {
 			return
 		}
+		l.flooded = b.share.floods()
 		l.leave(b)
-		reserved := max(b.peak, min(int64(b.steps)*bytesPerStep, s.config.BuildsBytes/8))
+		reserved := max(b.peak, min(int64(b.steps)*bytesPerStep, s.lineBudget()/4))
 		if b.evaluation == nil {
 			s.start(b)
 		}
@@ -224,14 +248,10 @@ func (s *Shard) settle(b *build) {
 func (s *Shard) tickLine(builds []*build) {
 	l, idle := &s.line, int64(0)
 	for _, b := range builds {
-		e := b.evaluation
-		if e == nil {
-			continue
-		}
-		if b.quiet++; Activity(e.activity.Load()) == AwaitingProcessor {
+		if b.quiet++; b.evaluation != nil && Activity(b.evaluation.activity.Load()) == AwaitingProcessor {
 			b.quiet = 0
 		}
-		if l.recount(b); b.quiet == placeTicks {
+		if s.recount(b); b.quiet == placeTicks {
 			l.vacate(b)
 		}
 		if b.quiet >= placeTicks {
@@ -250,10 +270,10 @@ func (s *Shard) tickLine(builds []*build) {
 // part, or most memory waits for builders.
 func (s *Shard) awaited(sh *share) Activity {
 	switch {
-	case s.hasMemoryFor(sh):
-		return AwaitingProcessor
-	case s.free() < s.config.BuildsBytes/8 && !s.line.stuck:
+	case s.hasFilledItsPart(sh) || s.free() <= 0 && s.line.stuck:
+		return BehindOthers
+	case s.free() <= 0:
 		return AwaitingMemory
 	}
-	return BehindOthers
+	return AwaitingProcessor
 }

@@ -71,22 +71,50 @@ func (h *host) tick(ticks int) {
 
 func waits(e *Evaluation) bool { return (&world{e: e}).Full() }
 
-func TestTheLineGoesByPriorityThenByUserThenByAge(t *testing.T) {
+// expectOrder has the builds that have places end, one after another.
+func (h *host) expectOrder(order ...*Evaluation) {
+	for i := range order {
+		if at := slices.IndexFunc(order, waits); at != i || slices.ContainsFunc(order[i:], func(e *Evaluation) bool { return !waits(e) }) {
+			h.t.Fatalf("after %d turns, number %d is the first that waits, or a later one has passed it", i, at)
+		}
+		h.line.placed[0].evaluation.Finish(evaluator.Result{}, nil)
+	}
+	if waits(order[len(order)-1]) {
+		h.t.Error("the last still waits")
+	}
+}
+
+func TestTheLineGoesByPriorityAndThenByAge(t *testing.T) {
 	h := newHost(t)
-	first := h.arriveAll(4, oneUser)
+	h.arriveAll(2, oneUser)
 	batch, older, younger, other, urgent := h.arrive("b", wire.Batch), h.arrive("one", 0), h.arrive("one", 0), h.arrive("other", 0), h.arrive("one", wire.Urgent)
-	order := []*Evaluation{urgent, other, older, younger, batch}
 	if status := h.status(older.build); status.Activity != AwaitingProcessor || status.Rested {
 		t.Errorf("a build in line reports %+v", status)
 	}
-	for i, done := range slices.Concat(first, order)[:len(order)] {
-		if at := slices.IndexFunc(order, waits); at != i || !waits(order[len(order)-1]) {
-			t.Fatalf("after %d walks, number %d is the first that waits", i, at)
+	h.expectOrder(urgent, older, younger, other, batch)
+}
+
+func TestAUserWhoFloodsTheLineGetsEveryOtherTurn(t *testing.T) {
+	h := newHost(t)
+	flood, others := h.arriveAll(2*floodBuilds, oneUser)[2:], h.arriveAll(2, strconv.Itoa)
+	h.expectOrder(flood[0], others[0], flood[1], others[1], flood[2], flood[3])
+}
+
+func TestOpenWantsStopTheLineEvenOnceTheirBuildsAreEvicted(t *testing.T) {
+	const steps, allowance = 1000, 4 << 20
+	h := newHost(t)
+	h.Receive(h.stream, &Orders{Allowance: allowance})
+	all := h.arriveAll(100, strconv.Itoa)
+	for _, e := range all {
+		if e.build.walking {
+			h.walk(e, 1<<20, steps)
+			h.Receive(h.stream, &Orders{Taken: len(h.wanted())})
 		}
-		h.walk(done, 0, 0)
 	}
-	if waits(batch) {
-		t.Error("the last still waits")
+	inLine := h.Usage().InLine
+	h.makeRoom(h.config.BuildsBytes, lastHandle)
+	if h.tick(1); h.memory.wants > allowance || h.memory.wants < allowance/2 || h.Usage().InLine != inLine || h.evictions == 0 {
+		t.Errorf("wants take %d bytes, and with %d in line it came to %+v", h.memory.wants, inLine, h.Usage())
 	}
 }
 
@@ -115,7 +143,7 @@ func TestASlowCellStopsTheLineAndASilentOneDoesNot(t *testing.T) {
 }
 
 func TestBuildsWaitForMemoryAndEvictNobody(t *testing.T) {
-	const builds, fit = 100, 24
+	const builds, fit = 100, 16
 	h := newHost(t)
 	all, bytes := h.arriveAll(builds, strconv.Itoa), h.config.BuildsBytes/32
 	h.walkAll(all, bytes)
@@ -126,7 +154,7 @@ func TestBuildsWaitForMemoryAndEvictNobody(t *testing.T) {
 		if waits(e) {
 			t.Fatal("a build waits after all before it have ended")
 		}
-		e.Finish(evaluator.Result{}, nil)
+		h.Receive(h.stream, &Orders{Dropped: []Handle{e.build.handle}})
 		h.walkAll(all, bytes)
 	}
 	if usage := h.Usage(); usage.Evictions > 0 || len(h.started) != builds || h.line.held != 0 {
@@ -150,7 +178,7 @@ func TestBuildsThatWaitForASlowStepHoldUpNobody(t *testing.T) {
 	if h.tick(placeTicks); h.activity(all[99].build) != BehindOthers {
 		t.Errorf("the last is at %v, for which others would be refused", h.activity(all[99].build))
 	}
-	for range 4 {
+	for range 6 {
 		h.tick(dormantTicks)
 		h.walkAll(all, bytes)
 	}
@@ -185,7 +213,7 @@ func TestABuildInLineFetchesNoPagesAndWantsNothing(t *testing.T) {
 		}
 		return e
 	}
-	ahead := h.arriveAll(4, strconv.Itoa)
+	ahead := h.arriveAll(2, strconv.Itoa)
 	held := run()
 	if !held.build.inLine || len(h.wanted()) > 0 {
 		t.Fatal("it has not waited")

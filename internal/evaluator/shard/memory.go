@@ -40,7 +40,7 @@ type eviction struct {
 
 func (s *Shard) charge(e *Evaluation, bytes int64) {
 	if s.memory.used, e.bytes = s.memory.used+bytes-e.bytes, bytes; e.build != nil {
-		s.line.recount(e.build)
+		s.recount(e.build)
 	}
 }
 
@@ -95,7 +95,7 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 		b.evaluation.task.Stop()
 		s.detach(b)
 		b.evicted, b.answered = !b.inLine, b.open() == 0
-		s.evictions++
+		s.evictions += uint64(count(!b.inLine))
 	}
 	return first || s.memory.used+bytes <= limit
 }

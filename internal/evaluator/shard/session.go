@@ -134,7 +134,7 @@ func (s *Shard) serve(queue *[]*build, report *Report, room int) int {
 		c.untaken, report.Updates = c.untaken+wants, append(report.Updates, update)
 		room -= 1 + max(wants, int(bytes/bytesPerWant)) + len(update.Audits) + len(update.Upcoming)
 		if wants > 0 {
-			s.line.noteProgress(b)
+			s.noteProgress(b)
 		}
 		s.settle(b)
 		if b.queued = b.hasUnsent() && !b.blocked; b.queued {

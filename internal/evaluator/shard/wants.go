@@ -137,8 +137,11 @@ func (s *Shard) letGo(held *heldTask) {
 // New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
 func (s *Shard) isFull(b *build) bool {
 	few := s.isSmall(int64(b.open())*wantBytes+b.wants.bytes()) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
-	return b.inLine || s.memory.wants > min(s.config.BuildsBytes, s.memory.allowance) && !few
+	return b.inLine || s.memory.wants > s.wantsBudget() && !few
 }
+
+// wantsBudget is the memory for wants, here and in the cells.
+func (s *Shard) wantsBudget() int64 { return min(s.config.BuildsBytes, s.memory.allowance) }
 
 // price returns what a task would add to the leader's memory.
 func (s *Shard) price(held *heldTask) int64 {
@@ -192,9 +195,7 @@ func (s *Shard) takeWants(b *build) (wants []step.Want, bytes int64) {
 }
 
 // extrasBytes returns what one build's hints may take, here and in the cells, and also its audits.
-func (s *Shard) extrasBytes() int64 {
-	return min(s.config.BuildsBytes, s.memory.allowance) / extrasDivisor
-}
+func (s *Shard) extrasBytes() int64 { return s.wantsBudget() / extrasDivisor }
 
 // affordable returns those of a build's audits that the cells have room for.
 func (s *Shard) affordable(audits []step.Audit) (kept []step.Audit) {
