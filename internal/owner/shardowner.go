@@ -42,6 +42,7 @@ type ShardOwner struct {
 	held    []shard.Handle               // sorted: the builds that the shard has from earlier streams
 	cells   cellStreams
 	toShard toShard
+	credit  credit
 	news    news
 }
 
@@ -65,7 +66,6 @@ type toShard struct {
 	passed  []uint64      // the numbers of the leader's orders among those, until the shard has them
 	accused shard.Mark    // as in the leader's last orders
 	applied uint64        // the highest index of any answer or order
-	taken   int           // wants, since the shard was last told
 }
 
 // NewShardOwner returns one that has no build. The leader's first orders say where the cells are.
@@ -146,7 +146,7 @@ func (s *ShardOwner) HearShard(report *shard.Report) {
 		s.held = report.Holding
 	}
 	s.owner.Release(report.Released, report.ReleasedGroups)
-	stated := s.cells.hasStated(report.Load.Orders)
+	stated, wants := s.cells.hasStated(report.Load.Orders), 0
 	for i := range report.Updates {
 		update := &report.Updates[i]
 		if b := s.builds[update.Build]; b == nil {
@@ -154,13 +154,10 @@ func (s *ShardOwner) HearShard(report *shard.Report) {
 		} else if b.assigned {
 			s.update(b, update, stated)
 		}
-		s.toShard.taken += update.CountWants()
+		wants += update.CountWants()
 	}
 	s.noteReport(report)
-	if taken := s.toShard.taken; taken >= shard.WantsPerReport {
-		s.toShard.taken = 0
-		s.owner.WhenTaken(func() { s.outbox().Taken += taken })
-	}
+	s.useCredit(wants)
 }
 
 // update is told whether the cells have had all wants that the shard has stated.
@@ -246,6 +243,7 @@ func (s *ShardOwner) Tick() {
 // Flush sends the cells, the shard and the leader their news.
 func (s *ShardOwner) Flush() {
 	s.restateIfDue()
+	s.returnCredit()
 	s.owner.Flush()
 	s.flushShard()
 	s.flushLeader()

@@ -24,10 +24,19 @@ type middle struct {
 	dialled []*cellEnd
 }
 
-type cellEnd struct{ updates []message.BuildUpdate }
+type cellEnd struct {
+	updates []message.BuildUpdate
+	replies []message.Numbered[message.BuildReply] // that it owes
+}
 
-func (c *cellEnd) Send(requests *message.Requests) { c.updates = append(c.updates, requests.Builds...) }
-func (*cellEnd) HangUp()                           {}
+func (c *cellEnd) Send(requests *message.Requests) {
+	c.updates = append(c.updates, requests.Builds...)
+	for _, question := range requests.Questions {
+		c.replies = append(c.replies, message.Numbered[message.BuildReply]{Serial: question.Serial})
+	}
+}
+
+func (*cellEnd) HangUp() {}
 
 func inEpoch(number uint64) *wire.CellMap {
 	return message.Map{Cells: []message.Post{{Host: "host", Epoch: message.Epoch{Term: 1, Number: number}}}}.Wire()
@@ -119,6 +128,45 @@ func TestOnlyAReplacedCellHearsItsWantsAgain(t *testing.T) {
 			t.Errorf("a step of cell %d is stated again: %v", routes.Cell(task(i)), chosen)
 		}
 	}
+}
+
+func TestCreditWaitsForASlowCellAndNotForASilentOne(t *testing.T) {
+	m := newMiddle()
+	posts := []message.Post{{Host: "a", Epoch: message.Epoch{Number: 1}}, {Host: "b", Epoch: message.Epoch{Number: 2}}}
+	m.dialled = nil
+	m.HearLeader(&shard.Orders{Cells: message.Map{Routes: route.Even(2), Cells: posts}.Wire()})
+	quick, slow := m.dialled[0], m.dialled[1]
+	want := func() {
+		m.tell(2, shard.Update{Wants: slices.Repeat([]step.Want{{Task: task(0)}}, shard.WantsPerReport)})
+	}
+	reply := func(cell *cellEnd) { m.HearCell(cell, &message.Answers{Replies: cell.replies}) }
+	expect := func(batches int, each func(), when string) {
+		t.Helper()
+		for range 10 {
+			m.Tick()
+			each()
+			m.Flush()
+		}
+		taken := 0
+		for _, orders := range m.orders {
+			taken += orders.Taken
+		}
+		if taken != batches*shard.WantsPerReport {
+			t.Errorf("credit for %d wants has returned %s", taken, when)
+		}
+	}
+	want()
+	expect(0, func() {}, "while all cells are silent")
+	m.HearCell(slow, &message.Answers{})
+	reply(quick)
+	expect(0, func() { m.HearCell(slow, &message.Answers{}) }, "while a cell has yet to get to them")
+	reply(slow)
+	expect(1, func() {}, "after all cells have taken them")
+	want()
+	reply(quick)
+	expect(2, func() {}, "beside a silent cell")
+	reply(slow)
+	expect(2, func() {}, "after that has come back")
 }
 
 func TestCellsHearAtOnceOfABuildThatTheShardHadBefore(t *testing.T) {
