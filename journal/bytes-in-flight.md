@@ -65,4 +65,14 @@ A node asks for a trial in its pulse, and only of a connection that has waited 2
 
 The slots for streams are now part of the budget, in place of three channels beside it.
 
+These are single runs of the testers' scripts, with one cache node, on two cores that other work shared.
+
+| | before | now |
+| --- | --- | --- |
+| a build with an output of 3 MB, beside 40 uploaders of 3 files of 2 MiB at 5 Mbit/s | no answer in 60 s | 1 s |
+| the same, with files of 12 MiB at 20 Mbit/s | not run again | 1 s |
+| reading 100 KB, reading 20 MB, and a build, beside 130 readers at 30 Mbit/s | they had not ended when the run was cut at 110 s | 1 to 2 s, 4 s, and 1 to 4 s |
+
+The node had 1.1 GB with those readers. The ordinary path showed no change above the noise: 6,000 small uploads took 10.9 and 11.6 s of processor time before, and 12.5 and 9.7 s now.
+
 **Limits.** A connection that passes and then stalls keeps up to 36 MiB of the kept room, so ten to twenty of those fill it. A sound link of under 17 Mbit/s waits with the slow ones. A gateway's cache for its site has no pulse, and so no trials.
