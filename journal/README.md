@@ -82,6 +82,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Fans](fans.md) | Builds share the compiles of a library, and want them as one group. |
 | [Ordinary evaluations](ordinary-evaluations.md) | What a build that changes little costs, its round trips, and why git's index is still not used. |
 | [Meeting a rebuild once](following.md) | Neighbouring builds go to one scheduler, and there wait for the first of them. |
+| [What a rebuild and its heirs cost](what-an-heir-costs.md) | The bulk is identified in the order of the walk, for a third less. Heirs hold less, and take as long. |
+| [Fetching a recipe while it is recorded](previews.md) | The cell passes on its digest at the builder's report. |
 | [What one more build costs](cost-of-a-build.md) | Fewer round trips. Storms, restarts and stamping are measured, and not mended. |
 | [One edit on an idle cluster](one-edit.md) | A timeline from `exec` to exit. Hashing begins before `main`, and asks the disk for many files at once. |
 
