@@ -1,6 +1,6 @@
 # Fetching a recipe while it is recorded
 
-**Outcome.** When a builder reports a large recipe, its cell tells the waiting builds its digest. They fetch it while the ledger records the result. PREVIEW
+**Outcome.** When a builder reports a large recipe, its cell tells the waiting builds its digest. They fetch it while the ledger records the result.
 
 ## The problem
 

@@ -17,7 +17,8 @@ func (rc *recorder) preview(t *task, success *wire.Success) {
 		if content.Kind(output.GetKind()) != content.KindRecipe || output.GetSize() < leastPreviewBytes {
 			continue
 		}
-		preview := step.Preview{ID: t.id, Recipe: content.Ref{Digest: wire.ToDigest(output.GetDigest()), Size: output.GetSize()}}
+		recipe := content.Ref{Digest: wire.ToDigest(output.GetDigest()), Size: output.GetSize()}
+		preview := step.Preview{ID: t.id, Recipe: recipe}
 		for b := range t.builds {
 			rc.effects.Previews = append(rc.effects.Previews, message.Preview{Build: b.id, Preview: preview})
 		}

@@ -33,8 +33,9 @@ func checkCounts(t *testing.T, b *build, want model.Expectation) {
 	if plain.finish(); again.result.Progress != b.result.Progress {
 		t.Fatalf("it counted %+v, and %+v with no memory", b.result.Progress, again.result.Progress)
 	}
-	if got, want := namesOfRan(b.result), namesOfRan(again.result); !slices.Equal(got, want) || len(got) != b.result.Progress.Ran {
-		t.Fatalf("it listed %d runs of %d, and %d with no memory, or other ones", len(got), b.result.Progress.Ran, len(want))
+	listed, plainly := namesOfRan(b.result), namesOfRan(again.result)
+	if !slices.Equal(listed, plainly) || len(listed) != b.result.Progress.Ran {
+		t.Fatalf("of %d runs it listed %v, and %v with no memory", b.result.Progress.Ran, listed, plainly)
 	}
 	checkListing(t, b, want)
 }

@@ -12,9 +12,11 @@ import (
 
 func TestAPreviewPassesToTheShard(t *testing.T) {
 	m, preview := newMiddle(), step.Preview{ID: content.Sum(nil), Recipe: content.Empty}
-	m.HearCell(m.cell, &message.Answers{Previews: []message.Preview{{Build: "build", Preview: preview}, {Build: "unknown"}}})
+	previews := []message.Preview{{Build: "build", Preview: preview}, {Build: "unknown"}}
+	m.HearCell(m.cell, &message.Answers{Previews: previews})
 	m.Flush()
-	if got := m.orders[len(m.orders)-1].Previews; !slices.Equal(got, []shard.Preview{{Build: handle, Preview: preview}}) {
+	got := m.orders[len(m.orders)-1].Previews
+	if !slices.Equal(got, []shard.Preview{{Build: handle, Preview: preview}}) {
 		t.Errorf("got %+v", got)
 	}
 }

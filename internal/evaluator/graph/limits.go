@@ -86,7 +86,7 @@ func (g *Graph) Rest() {
 	}
 }
 
-// kept returns scratch space that points to nothing, if it is small. An heir wakes hundreds of times, for a few steps each.
+// kept returns scratch space that points to nothing, if it is small. An heir wakes hundreds of times.
 func kept[T any](scratch []T) []T {
 	const mostKept = 64
 	if cap(scratch) > mostKept {

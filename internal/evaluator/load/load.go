@@ -51,7 +51,9 @@ func (l *Loader) Ahead(ctx context.Context, recipes []content.Node) {
 	l.Release()
 }
 
-func (l *Loader) withPages(ctx context.Context, blobs []content.Node, needsPages func(content.Node, *recipe.Root) bool) error {
+func (l *Loader) withPages(
+	ctx context.Context, blobs []content.Node, needsPages func(content.Node, *recipe.Root) bool,
+) error {
 	first := l.Blobs(ctx, blobs)
 	if err := IgnoreMissing(first); err != nil {
 		return err

@@ -37,7 +37,9 @@ func (t *Tree) vary(
 }
 
 // extend is Assemble for a directory that is t's with more names.
-func (t *Tree) extend(directory *content.Directory, names []string, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
+func (t *Tree) extend(
+	directory *content.Directory, names []string, subtree func(content.Ref) (*Tree, error),
+) (*Tree, error) {
 	wider, copied := *t, 0
 	wider.Directory, wider.Children = directory, make([]*Tree, len(directory.Entries))
 	for added, name := range names {

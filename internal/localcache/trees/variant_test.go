@@ -33,7 +33,8 @@ func plain(t *testing.T, tree *Tree) *Tree {
 			subtrees[tree.Entries[i].Ref] = plain(t, child)
 		}
 	}
-	again, err := Assemble(content.NewDirectory(slices.Clone(tree.Entries)), func(ref content.Ref) (*Tree, error) { return subtrees[ref], nil })
+	directory := content.NewDirectory(slices.Clone(tree.Entries))
+	again, err := Assemble(directory, func(ref content.Ref) (*Tree, error) { return subtrees[ref], nil })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,8 +83,9 @@ func TestVariantsOfALargeDirectoryAreLikePlainTrees(t *testing.T) {
 			mounts = append(mounts, content.Mount{Path: path, Node: added[path]})
 		}
 		if random.IntN(5) == 0 {
-			layer := content.NewDirectory([]content.Entry{{Name: []string{"7.h", "5sub"}[random.IntN(2)], Node: file("over")}})
-			mounts = append(mounts, content.Mount{Path: content.LayerPath, Node: content.Tree(store.Put(layer.Encode()))})
+			over := content.Entry{Name: []string{"7.h", "5sub"}[random.IntN(2)], Node: file("over")}
+			layer := store.Put(content.NewDirectory([]content.Entry{over}).Encode())
+			mounts = append(mounts, content.Mount{Path: content.LayerPath, Node: content.Tree(layer)})
 		}
 		inputs, err := cache.Load(t.Context(), mounts)
 		if err != nil {
@@ -93,7 +95,8 @@ func TestVariantsOfALargeDirectoryAreLikePlainTrees(t *testing.T) {
 		if !reflect.DeepEqual(describe(tree), describe(plain(t, tree))) {
 			t.Fatalf("with %v, it is unlike the tree of its entries", added)
 		}
-		if got, want := listDifferences(last, tree), listDifferences(plain(t, last), plain(t, tree)); !reflect.DeepEqual(got, want) {
+		got, want := listDifferences(last, tree), listDifferences(plain(t, last), plain(t, tree))
+		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("with %v, got the differences %v, want %v", added, got, want)
 		}
 		if last = tree; tree.variant != nil {
@@ -110,7 +113,8 @@ func BenchmarkAddingToALargeDirectory(b *testing.B) {
 	store := new(contenttest.Store)
 	cache, base, last := NewCache(store), crowded(store, 16_000), Empty
 	tree := func(i int) *Tree {
-		inputs, err := cache.Load(b.Context(), []content.Mount{{Path: ".", Node: base}, {Path: fmt.Sprint(i*7919%16_000, ".c"), Node: file("c")}})
+		own := content.Mount{Path: fmt.Sprint(i*7919%16_000, ".c"), Node: file("c")}
+		inputs, err := cache.Load(b.Context(), []content.Mount{{Path: ".", Node: base}, own})
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -75,8 +75,10 @@ func BenchmarkEvaluatingADay(b *testing.B) {
 func evaluateDay(b *testing.B, lag int, timeScale float64, gap, tick time.Duration) {
 	const builds, some, many = 150, 1000, 10_000
 	repo := fakerepo.New(fakerepo.Options{
-		Settings: plan.Settings{Seed: 5, TimeScale: timeScale, OutputScale: 1, ConfigureScale: min(timeScale, 0.3), PackageScale: 1},
-		Steps:    40_000, SourceScale: 0.05,
+		Settings: plan.Settings{
+			Seed: 5, TimeScale: timeScale, OutputScale: 1, ConfigureScale: min(timeScale, 0.3), PackageScale: 1,
+		},
+		Steps: 40_000, SourceScale: 0.05,
 	})
 	d := &day{b: b, tick: tick}
 	d.toolchain = NewToolchain(&d.store)
@@ -201,7 +203,8 @@ func (d *day) pass() {
 			before, began := allocatedBytes(), time.Now()
 			b.resume()
 			b.took += time.Since(began)
-			if b.allocated += allocatedBytes() - before; b.toFirstWant == 0 && b.configured > 0 && len(b.wants)+len(b.groups) > 0 {
+			b.allocated += allocatedBytes() - before
+			if b.toFirstWant == 0 && b.configured > 0 && len(b.wants)+len(b.groups) > 0 {
 				b.toFirstWant = b.took - b.configured
 			}
 			b.dispatch()
