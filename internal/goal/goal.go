@@ -105,8 +105,6 @@ type Edge struct {
 	Asks bool `json:",omitempty"`
 	// Extra says that "all" does not need it, but only a program that some test names, or that may list tests.
 	Extra bool `json:",omitempty"`
-	// Adds says that it runs a command of a CMake project's, which may add tests to CTest's list.
-	Adds bool `json:",omitempty"`
 	// Aside says that only the recipe's other targets need it. It is there for the tests that those may add.
 	Aside bool `json:",omitempty"`
 	// Layer and Companion are outputs of the recipe.

@@ -6,14 +6,12 @@
 
 **Cause.** The client took the list for complete unless CTest's files had an `include`.
 
-**The first fix** failed the command only if the broken edge linked a program, or followed one. That was a guess too: a script needs no program to add a test.
+**Fix.** With no choice of tests, the command fails by the step's name if a broken custom command follows one of the project's programs. All other tests still run.
 
-**Fix.** With no choice of tests, the command fails by the step's name if any command that a CMake project has written cannot be built: a custom command, or one before or after a link. All other tests still run. A broken compile or link that no such command follows still stops only the tests that need it, and Meson's list is fixed when it configures.
+**A stricter fix was taken back.** At 56095fcc any broken command of a CMake project failed such a run. But then a broken manual gave exit 1 though every test had passed, where that code is promised only for a test that fails or cannot be built. It also needed a change in an older test's verdict. To search the command and its scripts for CTest's file would spare the manual, but reading scripts fails open.
 
-To search the command and its scripts for CTest's file would have spared a broken manual, but reading scripts fails open.
+**Tests.** `TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd` and `TestAllTestsPassBesideWhatIsBrokenAndCanAddNone`.
 
-**Tests.** `TestAllTestsDoNotPassWithoutThoseThatABrokenProgramWouldAdd`, its twin for a script, which has lost its mark, and `TestAllTestsPassBesideWhatIsBrokenAndCanAddNone`. One row of `TestATestGetsNoVerdictWithoutAFileThatItLooksFor` has a broken command. Its test must still pass, but the run of all tests now names that step and exits with 1.
+**Cost.** A broken command that follows a program fails the run, even if it would have added no test.
 
-**Cost.** Such a project's command fails while `ninja` does, even if only its manual is broken. So does one with a broken library that a custom command waits for.
-
-**A limit.** With a choice of tests, a broken command gives only a note. Take two projects that differ in the line after the one at which a script fails. In one that line adds a matching test, and in the other it does not. No run tells them apart, and a chosen test must be able to pass beside a broken target. `TestAPatternDoesNotPassWithoutTheTestsThatABrokenScriptWouldAdd` is marked for that.
+**A limit.** Any other broken command gives only a note, and so does every one with a choice of tests. Take two projects that differ in the line after the one at which a script fails. In one that line adds a test, and in the other it does not. No run tells them apart, and tests must be able to pass beside a broken target. Two tests whose names end in `ThatABrokenScriptWouldAdd` are marked for that.

@@ -125,7 +125,6 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		cmake, script, want string
 		code                int
-		besides             string // what fails a run of all tests too
 	}{
 		"runs a program":     {cmake: declared, script: "./oth''er", want: "a"},
 		"probes for one":     {cmake: declared, script: "! test -e oth''er", want: "a:failure", code: 1},
@@ -135,7 +134,7 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 		"one that is broken": {cmake: brokenCMake, script: "! test -e us''er", want: "a:error", code: 1},
 		"a by-product beside a broken command": {
 			cmake:  undeclared + "add_custom_target(broken ALL false)\n",
-			script: "cat side.c", want: "a", besides: " step CMakeFiles/broken:error",
+			script: "cat side.c", want: "a",
 		},
 		"one that is replaced": {
 			cmake:  "file(WRITE ${CMAKE_BINARY_DIR}/f old)\nadd_custom_target(e ALL cp ../project/script f)\n",
@@ -152,10 +151,7 @@ func TestATestGetsNoVerdictWithoutAFileThatItLooksFor(t *testing.T) {
 				files: names{"script": c.script, "broken.c": "#error broken"},
 			}.write(t)
 			expectTests(t, w, c.code, c.want, "-R", "a")
-			if c.besides != "" {
-				c.code = 1
-			}
-			expectTests(t, w, c.code, c.want+c.besides)
+			expectTests(t, w, c.code, c.want)
 		})
 	}
 }

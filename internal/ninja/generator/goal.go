@@ -286,7 +286,6 @@ func (x *Translation) graph() *goal.Graph {
 		hasProgram[u] = slices.ContainsFunc(u.edges, linksProgram) ||
 			slices.ContainsFunc(u.needs, func(need *unit) bool { return hasProgram[need] })
 		edge.Asks = edge.Custom && hasProgram[u]
-		edge.Adds = edge.Asks || slices.ContainsFunc(u.edges, x.mayAddTests)
 		edge.Aside = !slices.ContainsFunc(u.edges, func(edge *manifest.Edge) bool { return x.forTests[edge.ID] })
 		edge.Files, edge.Waits = slices.Concat(x.unitFiles(u), x.plan.Edges[u.index].Others), min(len(u.waits), 1)
 		edge.Lists, edge.Extra = !u.together && listsTests(u.edges[0]) && onlyLists(u.edges[0]), x.isExtra(u)

@@ -38,7 +38,7 @@ func newGraph(g goal.Graph) *graph {
 		default:
 			indexed.all.SetBit(indexed.all, i, 1)
 		}
-		if edge.Adds {
+		if edge.Asks {
 			indexed.adding.SetBit(indexed.adding, i, 1)
 		}
 		if edge.Custom {

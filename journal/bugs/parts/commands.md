@@ -89,7 +89,7 @@
 | [`quarry compare` with a build that 0.9 pinned lists every inner step](../compare-with-an-old-pin.md) | open |
 | [The alert for added waits fires on an idle farm](../second-runs-count-as-waits.md) | open |
 | [`quarry replay` calls another failure the same as the cluster's](../replay-compares-only-names.md) | open |
-| [`quarry test` passed without the tests of a broken program](../tests-of-a-broken-program.md) | Any broken command may have added tests. A limit with `-R`. |
+| [`quarry test` passed without the tests of a broken program](../tests-of-a-broken-program.md) | A broken command that follows a program may have added tests. A limit for other commands. |
 | [A flaky test passed, though two of its runs had failed](../flaky-test-blamed-on-times.md) | Four runs were too few to blame the sources' times. |
 | [A retried job was refused its key](../key-refused-for-gits-answers.md) | Git's answers, the client's program and the settings are not held against it. |
 | [An older `quarry test --supersede` cancelled a newer commit's](../older-test-supersedes-the-newer.md) | Its later builds have the place of its first. |
