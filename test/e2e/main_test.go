@@ -12,8 +12,9 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	// Tests take turns by themselves, so that those which wait for a minute can all start at once.
-	if err := flag.Set("test.parallel", "1000"); err != nil {
+	// Tests at work take turns by themselves. The other places are for those that mostly wait, which would starve
+	// each other on 8 cores if they all started their clusters at once.
+	if err := flag.Set("test.parallel", "20"); err != nil {
 		panic(err)
 	}
 	harness.Main(m)
