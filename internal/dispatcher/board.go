@@ -23,11 +23,12 @@ type board struct {
 	retries          []*task              // all that stand in line for a next attempt, and some that did a second ago
 	toDecline        []*task              // of loans, that are parked
 
-	builds       map[string]*build // the unfinished ones, by id
-	aboveBatch   int               // those of them whose priority is above batch
-	buildSerial  uint64            // of the latest
-	toAnswer     []*build          // that have answers for the next Flush
-	restartedAny bool              // some build has started again on another image; until then none has delays
+	builds         map[string]*build // the unfinished ones, by id
+	aboveBatch     int               // those of them whose priority is above batch
+	buildSerial    uint64            // of the latest
+	toAnswer       []*build          // that have answers for the next Flush
+	toAnswerAtTick []*build          // that may have some for the next tick
+	restartedAny   bool              // some build has started again on another image; until then none has delays
 
 	borrowings   borrowings
 	servers      map[server]*serverLine // at which fetches have places, or wait for one
@@ -348,21 +349,9 @@ func (bd *board) conclude(t *task, answer step.Answer) {
 			answer.Failure.Builder = t.run.Builder
 		}
 	}
-	for b := range t.builds {
-		bd.answer(b, &answer)
-	}
+	bd.answerAll(t, &answer)
 	t.tellGuesses(answer.Entry)
 	bd.forget(t)
-}
-
-func (bd *board) answer(b *build, answer *step.Answer) {
-	if b.dropped {
-		return
-	}
-	if b.answers == nil {
-		bd.toAnswer = append(bd.toAnswer, b)
-	}
-	b.answers = append(b.answers, answer)
 }
 
 // end is for a task that no build waits for. If one does, that is a bug, and it gets an empty answer, after which it

@@ -143,6 +143,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	}
 	d.settleFailures()
 	d.dropOrphans()
+	d.tickAnswers()
 }
 
 // Flush hands out free slots, and returns all effects since the last call.
@@ -158,14 +159,9 @@ func (d *Dispatcher) Flush() Effects {
 	d.deliverGuessed()
 	d.flushPeers()
 	d.effects.Messages, d.effects.HangUp = d.Fleet.Flush()
-	for _, b := range d.toAnswer {
-		if !b.dropped {
-			d.effects.Deliveries = append(d.effects.Deliveries, message.Delivery{Build: b.id, Answers: b.answers})
-		}
-		b.answers = nil
-	}
+	d.effects.Deliveries = d.takeDeliveries()
 	effects := d.effects
-	d.effects, d.toAnswer = Effects{}, d.toAnswer[:0]
+	d.effects = Effects{}
 	return effects
 }
 

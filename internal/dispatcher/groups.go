@@ -44,6 +44,11 @@ func (t *task) builds(yield func(*build) bool) {
 			return
 		}
 	}
+	t.heirs(yield)
+}
+
+// heirs yields those that wait for t through its groups. None is dropped.
+func (t *task) heirs(yield func(*build) bool) {
 	for _, m := range t.groups {
 		for _, h := range m.heirs {
 			if h.mask.Has(m.place) && !yield(h.build) {

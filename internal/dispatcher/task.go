@@ -176,8 +176,8 @@ type build struct {
 	pace             pace
 	bookings         map[string]*placement.Booking // by the step's full name; its evaluator bounds its hints
 
-	answers    []*step.Answer // to deliver at the next Flush
-	followed   bool           // somebody watches its steps start
-	unreported []*task        // those that have started since the last tick, if so
-	timing     *wire.Timing   // of the steps that were run at its turn
+	outbox
+	followed   bool         // somebody watches its steps start
+	unreported []*task      // those that have started since the last tick, if so
+	timing     *wire.Timing // of the steps that were run at its turn
 }
