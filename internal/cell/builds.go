@@ -31,8 +31,6 @@ type build struct {
 	observed message.Observations
 	// An inherited build's wants are pending until it comes to rest. They are held back if that was for lack of room.
 	wantsPending, wantsHeldBack bool
-	activity                    activity
-	dropped                     bool
 }
 
 // A group is the builds of one user that supersede each other.
@@ -114,7 +112,6 @@ func (c *Cell) retire(id string) {
 
 func (c *Cell) drop(b *build) {
 	c.builds.wantsArrived(b)
-	b.dropped = true
 	delete(c.builds.byID, b.id)
 	delete(c.builds.deserted, b)
 	c.dispatcher.DropBuild(b.id)

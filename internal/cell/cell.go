@@ -69,8 +69,7 @@ type Cell struct {
 	counts     Counts        // since TakeCounts was last called
 
 	builds   builds
-	owned    []*build // those that have had an owner, in order. Some may be dropped
-	ticked   bool     // since the last Flush
+	ticked   bool // since the last Flush
 	leader   leader
 	owners   []*Owner // in order, since maps have none
 	peers    []*Peer  // by number; nil without a stream

@@ -90,7 +90,7 @@ func (c *Cell) join(b *build, o *Owner) {
 		return
 	}
 	b.owners = append(b.owners, o)
-	if c.noteOwner(b); b.unclaimed != nil {
+	if c.dispatcher.Retell(b.id); b.unclaimed != nil {
 		o.outbox().Deliveries = append(o.outbox().Deliveries, message.Delivery{Build: b.id, Answers: b.unclaimed})
 		b.unclaimed = nil
 	}

@@ -90,7 +90,7 @@ type attempt struct {
 
 func compareAttempts(a, b *attempt) int { return a.name.compare(b.name) }
 
-func (a *attempt) attach(t *task) { a.task, t.attempts = t, append(t.attempts, a) }
+func (a *attempt) attach(t *task) { a.task, t.attempts, t.offered = t, append(t.attempts, a), 0 }
 
 // detach returns the task that was waiting for the attempt, if any.
 func (a *attempt) detach() *task {

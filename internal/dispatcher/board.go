@@ -28,6 +28,7 @@ type board struct {
 	buildSerial    uint64            // of the latest
 	toAnswer       []*build          // that have answers for the next Flush
 	toAnswerAtTick []*build          // that may have some for the next tick
+	active         []*build          // all whose activity has changed since the last tick, and some more
 	restartedAny   bool              // some build has started again on another image; until then none has delays
 
 	borrowings   borrowings
@@ -233,7 +234,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 			}
 		}
 	case running:
-		b.running++
+		bd.addRunning(b, 1)
 		b.noteStarted(t)
 	case parked:
 		b.noteParked(t)
@@ -258,26 +259,37 @@ func (bd *board) setState(t *task, state taskState) {
 	if t.borrowing != nil && state != t.state {
 		t.endBorrowing()
 	}
-	bd.countWaiting(t, state)
+	waits, runs := count(state.waiting())-count(t.state.waiting()), count(state == running)-count(t.state == running)
+	bd.waiting, bd.running = bd.waiting+waits*count(!t.lent), bd.running+runs
 	t.clockRun(bd.now)
 	if t.state == queued && t.isLastTry() && !slices.Contains(t.pool.Work.lastTries, t) {
 		t.pool.Work.lastTries = append(t.pool.Work.lastTries, t)
 	}
 	bd.countQueued(t.pool, count(state == queued)-count(t.state == queued))
-	if change := count(state == running) - count(t.state == running); change != 0 {
-		if t.due = 0; change > 0 && t.usual > 0 && len(t.attempts) > 0 {
+	if runs != 0 {
+		if t.due = 0; runs > 0 && t.usual > 0 && len(t.attempts) > 0 {
 			t.due = t.attempts[0].started + t.usual
 		}
-		for b := range t.builds {
-			if b.running += change; change > 0 {
-				b.noteStarted(t)
-			}
-		}
+	}
+	if waits != 0 || runs != 0 {
+		bd.countInBuilds(t, waits, runs)
 	}
 	t.countDemand(-1)
 	t.state = state
 	if t.countDemand(1); state == running && t.urls != 0 {
 		bd.holdRivals(t)
+	}
+}
+
+// countInBuilds takes by how much t comes to wait, and to run.
+func (bd *board) countInBuilds(t *task, waits, runs int) {
+	for b := range t.builds {
+		b.inLine.waiting += waits
+		if bd.addRunning(b, runs); runs > 0 {
+			b.noteStarted(t)
+		} else if runs < 0 && waits > 0 {
+			b.inLine.first, b.inLine.firstGroup = 0, 0 // it is back in line
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Nearly all wants come in groups, from builds that inherit a rebuild. The first to want a member waits for it as for
@@ -208,7 +209,7 @@ func (bd *board) inherit(b *build, g *group, members step.Mask) step.Mask {
 		}
 		if t.state == running {
 			bd.offerOwner(t, b)
-			b.running++
+			bd.addRunning(b, 1)
 			b.noteStarted(t)
 		} else {
 			b.inLine.waiting++
@@ -244,11 +245,17 @@ func (g *group) claimsOn(members step.Mask) []claim {
 	return g.claims
 }
 
-// offerOwner makes b the owner of t's attempts, where its priority is above that of theirs.
+// offerOwner makes b the owner of t's attempts, where its priority is above that of theirs. The task remembers the
+// best offer, so that one more heir need not read its attempts.
 func (bd *board) offerOwner(t *task, b *build) {
+	offer := uint8(1 + b.priority - wire.Batch)
+	if offer <= t.offered {
+		return
+	}
 	for _, a := range t.attempts {
 		if a.owner == nil || b.priority > a.owner.priority {
 			bd.tellOwner(a, b)
 		}
 	}
+	t.offered = offer
 }

@@ -22,22 +22,6 @@ func (s taskState) waiting() bool {
 	return s == queued || s == parked || s == reserved || s == asking || s == held
 }
 
-// countWaiting is told of a task's next state.
-func (bd *board) countWaiting(t *task, next taskState) {
-	change := count(next.waiting()) - count(t.state.waiting())
-	bd.waiting += change * count(!t.lent)
-	bd.running += count(next == running) - count(t.state == running)
-	if change == 0 {
-		return
-	}
-	for b := range t.builds {
-		b.inLine.waiting += change
-		if t.state == running {
-			b.inLine.first, b.inLine.firstGroup = 0, 0 // it is back in line
-		}
-	}
-}
-
 func (in *inspector) longestWait(b *build) time.Duration {
 	if b.inLine.waiting == 0 {
 		return 0

@@ -12,7 +12,9 @@ import (
 
 // tellOwner makes b the attempt's owner.
 func (bd *board) tellOwner(a *attempt, b *build) {
-	bd.reclaim(a, b)
+	if bd.reclaim(a, b); a.task != nil {
+		a.task.offered = 0
+	}
 	if a.owner = b; b != nil && !a.key.rerun && !a.proposed { // a rerun's builder hears of all its builds
 		outbox := bd.Fleet.Outbox(a.builder)
 		outbox.Joiners = append(outbox.Joiners, &wire.Joiners{Name: a.name.wire(), Builds: []string{b.id}})

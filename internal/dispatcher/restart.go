@@ -116,7 +116,7 @@ func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failu
 		}
 		bd.answer(b, answer)
 		b.inLine.waiting -= count(t.state.waiting())
-		b.running -= count(t.state == running)
+		bd.addRunning(b, -count(t.state == running))
 		t.listed = slices.DeleteFunc(t.listed, func(w waiter) bool { return w.build == b })
 		b.wanted.remove(t)
 		t.countWaiter(b, -1)

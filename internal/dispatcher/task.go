@@ -49,6 +49,7 @@ type task struct {
 	// One more waiter touches only the fields of this paragraph, so they lie together.
 	state      taskState
 	roams      bool          // it has an image of its own, so any pool of its platform can run it
+	offered    uint8         // see offerOwner; 0 when its attempts or their owners have changed
 	serial     uint64        // its bit in a taskSet, or 0 if it is in no taskTable, so that no build can want it
 	needed     int           // its waiters whose builds have not ended
 	aboveBatch int           // those of them whose priority is above batch. While there is one, it is not preempted
@@ -138,16 +139,24 @@ func (t *task) isUnderWay() bool {
 
 // A build is all that waits for tasks: a build of the ledger, an invocation, or what stands for another cell's build.
 type build struct {
+	// Each step that it waits for touches only the fields of this paragraph, so they lie together.
+	dropped bool // it has ended. Tasks may still list it
+	foreign bool // it stands for a build of another cell, which borrows slots here
+	invoked bool // it is the actions of one run of a tool such as Bazel, which the ledger does not know
+	running int  // of its tasks
+	inLine  inLine
+	outbox
+	activity
+	started []*task // all that are running, and at most about as many that were
+	pace    pace
+
 	id, user   string
 	serial     uint64        // orders builds by when they were added
 	added      time.Duration // when this epoch heard of it
 	priority   wire.Priority
 	backdate   content.Period // with which its steps stamp their outputs, or 0 for the present
 	canary     bool           // it may not move to builders of an earlier behaviour
-	invoked    bool           // it is the actions of one run of a tool such as Bazel, which the ledger does not know
-	invocation string         // that run's name
-	foreign    bool           // it stands for a build of another cell, which borrows slots here
-	dropped    bool           // it has ended. Tasks may still list it
+	invocation string         // the name of its tool's run, if it is invoked
 
 	// These spare running steps until the builds that may want them have said so.
 	successor    *build        // that supersedes it, or nil
@@ -163,21 +172,14 @@ type build struct {
 	stranded   delays         // of the wait that the coming restart ends
 	delays     delays         // before its earlier restarts; MaxDelay fails it
 
-	shares           []*share        // its place in line: one for each pool in which it has wanted a step
-	tasks            []*task         // all that it has wanted, ended ones too, but for those of its groups
-	wanted           taskSet         // all for which it waits, in either way, and some that have ended
-	groups           []*group        // through which it waits for more
-	running          int             // of its tasks
-	left             int             // the steps that it has yet to finish in all cells, as its owner last said
-	started          []*task         // all that are running, and at most about as many that were
-	parked           []*task         // one for each pool in which it has any
-	unknownPlatforms map[string]bool // that its steps name and no builder has had; at most MaxUnknownPlatforms
-	inLine           inLine
-	pace             pace
+	shares           []*share                      // its place in line: one for each pool in which it has wanted a step
+	tasks            []*task                       // all that it has wanted, ended ones too, but for those of its groups
+	wanted           taskSet                       // all for which it waits, in either way, and some that have ended
+	groups           []*group                      // through which it waits for more
+	left             int                           // the steps that it has yet to finish in all cells, as its owner last said
+	parked           []*task                       // one for each pool in which it has any
+	unknownPlatforms map[string]bool               // that its steps name and no builder has had; at most MaxUnknownPlatforms
 	bookings         map[string]*placement.Booking // by the step's full name; its evaluator bounds its hints
 
-	outbox
-	followed   bool         // somebody watches its steps start
-	unreported []*task      // those that have started since the last tick, if so
-	timing     *wire.Timing // of the steps that were run at its turn
+	timing *wire.Timing // of the steps that were run at its turn
 }
