@@ -61,21 +61,22 @@ func (k Key) all() [3]Key {
 // A Table is ready for use when it is zero, and safe for concurrent use.
 type Table struct {
 	mu         sync.Mutex
-	young, old map[Key]Record // each of at most one generation
+	young, old records // each of at most one generation
 }
 
 func (t *Table) get(key Key) Record {
-	if r, found := t.young[key]; found {
+	if r := t.young.get(key); r.exists() {
 		return r
 	}
-	return t.old[key]
+	return t.old.get(key)
 }
 
 func (t *Table) put(key Key, r Record) {
-	if t.young == nil || len(t.young) >= generation {
-		t.young, t.old = map[Key]Record{}, t.young
+	if t.young.count >= generation {
+		t.young, t.old = records{places: t.old.places}, t.young
+		clear(t.young.places)
 	}
-	t.young[key] = r
+	t.young.put(key, r)
 }
 
 // Times returns the closest record that has a run, or the zero one. named says that only the name is alike.
