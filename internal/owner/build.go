@@ -25,6 +25,7 @@ type Build struct {
 	changed  func()   // if set, follows each change of those
 	followed bool     // the cells are to tell of each of its steps that starts
 
+	restedIn  []rested      // by the cells' numbers; nil when any may have missed something
 	lacksRoom bool          // as in its last News
 	heldBack  time.Duration // in all, for lack of room, since a cell last had to hear of it
 

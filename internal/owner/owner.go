@@ -74,7 +74,7 @@ func (o *Owner) Connect(number int, stream Stream) {
 	o.restateActions(number)
 	o.restateFollowed(number)
 	for _, b := range o.builds {
-		if b.heldBack = 0; number < len(b.inCells) {
+		if b.heldBack, b.restedIn = 0, nil; number < len(b.inCells) {
 			b.inCells[number] = Counts{}
 		}
 	}

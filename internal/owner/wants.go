@@ -24,6 +24,18 @@ type News struct {
 	Left int
 }
 
+// rested is what a cell has last heard of a build.
+type rested struct {
+	rested bool
+	left   int
+}
+
+// covers reports whether the cell need not hear of another rest. The steps left only order one user's builds.
+func (r rested) covers(left int) bool {
+	const precision = 16
+	return r.rested && max(left-r.left, r.left-left) <= left/precision
+}
+
 // Update passes a build's news on to the cells.
 func (b *Build) Update(news News) {
 	o, rest := b.owner, message.Working
@@ -40,8 +52,13 @@ func (b *Build) Update(news News) {
 	}
 	wants, groups := o.splitWants(news.Wants), o.splitGroups(news.Groups)
 	upcoming := route.SplitHints(o.config.Routes, news.Upcoming)
+	if len(b.restedIn) != len(o.cells) {
+		b.restedIn = make([]rested, len(o.cells))
+	}
 	for number := range o.cells {
-		if len(wants[number])+len(groups[number])+len(upcoming[number]) > 0 || news.Rested {
+		told := &b.restedIn[number]
+		if len(wants[number])+len(groups[number])+len(upcoming[number]) > 0 || news.Rested && !told.covers(news.Left) {
+			*told = rested{news.Rested, news.Left}
 			update := message.BuildUpdate{Build: b.id, Wants: wants[number], Upcoming: upcoming[number], Rest: rest}
 			update.Groups, update.Left = groups[number], news.Left
 			o.cells[number].update(update)
@@ -57,7 +74,7 @@ func (b *Build) Restate() {
 }
 
 func (b *Build) restateTo(cell int) {
-	b.lacksRoom = false
+	b.lacksRoom, b.restedIn = false, nil
 	b.owner.cells[cell].update(message.BuildUpdate{Build: b.id, Restating: true})
 }
 
