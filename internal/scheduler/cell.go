@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type cellHost struct {
 	posts       *mailbox[[]message.Post]       // of all cells, as the leader tells them
 	latestPosts atomic.Pointer[[]message.Post] // the last of those that keepPeers has taken
 	term        uint64                         // of its latest leader; the loop's own
+	unheard     atomic.Int64                   // the outcomes among its events
 }
 
 func (c *cellHost) post(event func()) { c.events.put(event) }
@@ -88,7 +90,7 @@ func (s *scheduler) appliedInCells(outcomes []ledger.Outcome) {
 	var numbers []uint64
 	for _, c := range s.cells.list() {
 		if s.endIfReloaded(c); c.ctx.Err() == nil {
-			c.post(func() { c.Applied(outcomes) })
+			c.hear(outcomes)
 			numbers = append(numbers, c.name.epoch.Number)
 		}
 	}
@@ -98,6 +100,24 @@ func (s *scheduler) appliedInCells(outcomes []ledger.Outcome) {
 			s.history.AddRecorded(fact.GetStepSucceeded())
 		}
 	}
+}
+
+// maxUnheard bounds the outcomes that wait for a cell, since the ledger cannot. It is over 5 s of the fastest farm's facts,
+// and a loop that takes none for so long has hung.
+const maxUnheard = 1 << 18
+
+// hear ends a cell that is too far behind. The next epoch reads the ledger's state, and needs none of the facts.
+func (c *cellHost) hear(outcomes []ledger.Outcome) {
+	count := int64(len(outcomes))
+	if c.unheard.Add(count)-count > maxUnheard {
+		slog.Warn("ending a cell that has stopped following the ledger", "cell", c.name.number+1)
+		c.end()
+		return
+	}
+	c.post(func() {
+		c.unheard.Add(-count)
+		c.Applied(outcomes)
+	})
 }
 
 // endIfReloaded ends a cell whose copy of the ledger has been replaced, since it has missed facts.
