@@ -467,3 +467,29 @@ func TestCellsTellWhatABuildHasOnBuildersWithoutBeingAsked(t *testing.T) {
 	f.finish(nil)
 	expect(steps+1, owner.Counts{})
 }
+
+func TestACellHearsOfARestedBuildOnlyWhenSomethingHasChanged(t *testing.T) {
+	f := newFarm(t, 2)
+	o := f.addOwner()
+	b, updates := o.begin(f.accept("build")), 0
+	connect := func() {
+		o.Connect(0, &stream[*message.Requests]{f, func(requests *message.Requests) { updates += len(requests.Builds) }})
+	}
+	rest := func(why string, left, want int) {
+		t.Helper()
+		updates = 0
+		b.Update(owner.News{Rested: true, Left: left})
+		if f.settle(); updates != want {
+			t.Errorf("%s, the cell got %d updates", why, updates)
+		}
+	}
+	connect()
+	rest("at first", 1000, 1)
+	rest("after one more answer", 999, 0)
+	rest("after a hundred", 900, 1)
+	connect()
+	rest("on a new stream", 900, 1)
+	b.Restate()
+	f.settle()
+	rest("for a new evaluation", 900, 1)
+}
