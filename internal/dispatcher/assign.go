@@ -50,7 +50,7 @@ func (as *assigner) assign(p *pool) {
 			as.guessMemory(t)
 		}
 		u := as.pace.urgencyOf(t, s)
-		if p.Holds(t.need) && as.pace.mustWait(t, s, u) {
+		if p.Holds(t.need) && (as.pace.mustWait(t, s, u) || as.pace.awaitsStart(t, p, u)) {
 			holdBack(p, s)
 			continue
 		}
@@ -142,6 +142,7 @@ func (as *assigner) leaseAs(
 	a.charge(share)
 	a.memory = size.Memory
 	a.occupy(size.Slots)
+	as.countStart(a, share)
 	as.effects.Leased = append(as.effects.Leased, t.beginRun(b, as.now))
 	as.setState(t, running)
 	t.keptOff, t.askedForRetry = nil, false

@@ -60,6 +60,7 @@ type attempt struct {
 	listed  bool          // it is in its pool's list of batch attempts
 	short   bool          // it has one of the slots that a large build uses for short steps
 
+	starting *int          // its tick's count in the window of starts, or nil
 	started  time.Duration // when it was leased, adopted or aborted
 	repeated time.Duration // when its builder last began the step again, with a whole timeout
 	began    time.Duration // when its builder said that its latest process had started, or 0
@@ -117,6 +118,7 @@ func (a *attempt) occupy(slots int) {
 	}
 	if slots == 0 {
 		a.placed.Release()
+		a.uncountStart()
 	}
 	before, change := a.size(), slots-a.slots
 	a.slots = slots

@@ -131,6 +131,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.startAudits(p)
 		d.adjustSpeedup(p)
 		d.noteFullness(p)
+		tickStarts(p)
 		if wakePaced(p); everySecond {
 			d.relieveStarved(p)
 		}
@@ -170,7 +171,7 @@ func (d *Dispatcher) handOut() {
 		return
 	}
 	for _, p := range d.Fleet.Staffed {
-		if d.credit.returned {
+		if p.Work.starts.reopen() || d.credit.returned {
 			wakePaced(p)
 		}
 		if len(p.Free) > 0 && p.Free[0].Shunned() { // another cell's sound builder is better

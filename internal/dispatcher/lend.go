@@ -201,6 +201,7 @@ func (as *assigner) grant(t *task, share *share, b *builder) {
 	l, size := t.loan, t.sizeOn(b)
 	l.task = nil
 	as.takeRoom(l, b, size)
+	as.countStart(l.room, share)
 	as.occupyFor(l, share, message.LoanRequest{Task: t.spec, Remaining: t.remaining, NoBackup: t.backedUp})
 	l.room.placed = as.placer.Start(as.describe(l.room.task), &b.Builder)
 	as.keepWarm(l.room.task)

@@ -41,6 +41,7 @@ type poolWork struct {
 
 	// These pace the steps that have slack.
 	speedup speedup
+	starts  starts
 	paced   []*share // passed over until the next tick, or until they have more steps or credit
 
 	// These keep priorities and fair shares.

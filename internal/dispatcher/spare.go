@@ -22,7 +22,7 @@ func spareIn(p *pool) (slots int) {
 }
 
 func hasSpare(p *pool) bool {
-	if len(p.Free) == 0 || p.Free[0].Shunned() {
+	if len(p.Free) == 0 || p.Free[0].Shunned() || p.Work.starts.closed {
 		return false
 	}
 	_, next := p.Work.queue.Next()

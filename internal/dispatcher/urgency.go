@@ -134,7 +134,7 @@ func holdBack(p *pool, s *share) {
 	p.Work.paced = append(p.Work.paced, s)
 }
 
-// wakePaced comes at each tick, and when credit has returned.
+// wakePaced comes at each tick, and when credit has returned or the window of starts has opened.
 func wakePaced(p *pool) {
 	for _, s := range p.Work.paced {
 		s.PassOver(false)

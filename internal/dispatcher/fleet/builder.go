@@ -49,6 +49,7 @@ type Builder[B, P any] struct {
 	changed     time.Duration   // when any of its state last did
 	changedFile string          // that last unsettled its image
 	zone        string
+	toldCores   bool
 	executions  int64    // of its process, so a fall shows a restart
 	problem     string   // why it can take no work, or ""
 	busyLately  float64  // the mean of Busy over busyMemory
@@ -71,6 +72,14 @@ type Builder[B, P any] struct {
 
 // Free returns the number of slots that no step holds.
 func (b *Builder[B, P]) Free() int { return b.Slots - b.Used }
+
+// StartsAtOnce returns how many of b's slots its processors can surely begin together, at so many for each.
+func (b *Builder[B, P]) StartsAtOnce(perCore int) int {
+	if !b.toldCores {
+		return b.Slots
+	}
+	return min(perCore*b.Cores, b.Slots)
+}
 
 // Occupy changes what steps hold.
 func (b *Builder[B, P]) Occupy(change Size) {
@@ -229,6 +238,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.credit.restsUntil = 0
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
+	b.toldCores = state.GetCores() > 0
 	b.Busy, b.shortage.stolen = float64(state.GetBusy()), float64(state.GetStolen())
 	f.placer.SetMachine(&b.Builder, state.GetMachine())
 	f.noteUptime(b, time.Duration(state.GetUptime())*time.Microsecond)
