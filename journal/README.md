@@ -80,6 +80,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One urgency for each step](urgency.md) | Steps start within their slack, and sooner while there is room. |
 | [Wants at 40 builds a second](shared-wants.md) | A want is recognized by its shared task, which halves its cost. |
 | [Fans](fans.md) | Builds share the compiles of a library, and want them as one group. |
+| [Full farms](full-farms.md) | A cell leases only with credit, keeps a rebuild's line while processors are short, and tells admission how far it is behind. |
+| [A cell's loop](loop-of-a-cell.md) | Heirs hear once a tick, and ticks visit only active builds. The rest is misses of the processor's cache, spread flat. |
 | [Ordinary evaluations](ordinary-evaluations.md) | What a build that changes little costs, its round trips, and why git's index is still not used. |
 | [Meeting a rebuild once](following.md) | Neighbouring builds go to one scheduler, and there wait for the first of them. |
 | [What a rebuild and its heirs cost](what-an-heir-costs.md) | The bulk is identified in the order of the walk, for a third less. Heirs hold less, and take as long. |

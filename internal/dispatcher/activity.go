@@ -73,7 +73,8 @@ func (in *inspector) Activities() (changed []message.Activity) {
 	in.countStoring()
 	in.active = slices.DeleteFunc(in.active, func(b *build) bool {
 		now := message.Activity{Build: b.id, Running: b.running, Storing: b.storing, Starts: b.takeStarts()}
-		if !b.dropped && (b.repeat || now.Running != b.toldRunning || now.Storing != b.toldStoring || now.Starts != nil) {
+		differs := now.Running != b.toldRunning || now.Storing != b.toldStoring || now.Starts != nil
+		if !b.dropped && (b.repeat || differs) {
 			changed = append(changed, now)
 		}
 		b.toldRunning, b.toldStoring, b.repeat, b.storing = now.Running, now.Storing, false, 0

@@ -6,7 +6,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Fair shares give a newcomer a slot at once, however much waits. But most builds need a rebuild that others have begun,
+// Fair shares give a newcomer a slot at once, however much waits. But most builds need a rebuild that others began,
 // and if those come faster than the builders finish them, all wait ever longer. This file measures that for admission.
 // What one build waits for is left out, since no refusal shortens a lone rebuild or a storm of one commit. And a few
 // users cannot put a pool behind, since each has only a share of it. See journal/full-farms.md.

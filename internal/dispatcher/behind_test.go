@@ -33,7 +33,8 @@ func TestAPoolIsBehindOnlyWhenManyUsersWaitForDifferentSteps(t *testing.T) {
 				}
 				f.pass(tick)
 			}
-			for priority, want := range map[wire.Priority]bool{wire.Batch: c.batch, wire.Normal: c.normal, wire.Urgent: false} {
+			wanted := map[wire.Priority]bool{wire.Batch: c.batch, wire.Normal: c.normal, wire.Urgent: false}
+			for priority, want := range wanted {
 				behind := f.Lines().Backlog("newcomer", priority).Behind
 				if want && (behind < 5*time.Second || behind > 6*time.Second) || !want && behind != 0 {
 					t.Errorf("at %s it is %v behind", priority.Word(), behind)

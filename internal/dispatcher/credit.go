@@ -3,7 +3,7 @@ package dispatcher
 import "time"
 
 // A result takes credit from its report until this cell has applied its fact, and a step is leased only while there is
-// some. So the results between a cell and the ledger, wherever they wait, are at most that credit and one for each slot.
+// some. So the results between a cell and the ledger, wherever they wait, are at most that credit and one a slot.
 //
 // Results enter the ledger in the order of their arrival. If steps ended faster than it records them, every build would
 // wait behind the largest. So bulky builds stop long before the credit is spent, and wait for a lease instead, where

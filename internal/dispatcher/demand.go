@@ -11,7 +11,7 @@ const maxUnknownListed, maxListedName = 32, 200
 
 type demand = message.Demand
 
-// countDemand takes t out of its pool's demand before its state, pool, need or priority changes, and adds it afterwards.
+// countDemand takes t out of its pool's demand before its state, pool, need or priority changes, and adds it after.
 func (t *task) countDemand(sign int) {
 	switch {
 	case t.lent: // its home cell counts it

@@ -8,13 +8,13 @@ import (
 )
 
 // Builders may have far more slots than processors. Starting a step takes work in the builder, the kernel and the cache
-// that no niceness holds back. So a rebuild that filled those slots at once would have every other step wait with its own.
-// Bulky builds therefore get leases only while few steps are starting. While small builds are at work, that window
+// that no niceness holds back. So a rebuild that filled those slots at once would have all other steps wait with its
+// own. Bulky builds therefore get leases only while few steps are starting. While small builds are at work, that window
 // follows the builders' processors, and leaves a part of them free. Otherwise it soon opens altogether.
 // A pool with up to startsPerCore slots for each processor has none. See journal/full-farms.md.
 const (
 	startsPerCore = 2
-	// A step counts as starting for startTicks, or until it ends. So steps start even if other programs fill the processors.
+	// A step counts as starting for startTicks, or until it ends. So some start whatever fills the processors.
 	startTicks = 4
 	// At each tick, the window changes by startGain of what the processors lack of being targetBusy.
 	startGain, targetBusy = 0.5, 0.8
@@ -77,6 +77,7 @@ func (s *starts) reopen() bool {
 	return opens
 }
 
+// tickStarts adjusts the window. One that has held back no step shrinks, so that each burst begins gently.
 func tickStarts(p *pool) {
 	s, least := &p.Work.starts, 0
 	for _, b := range p.Members {

@@ -173,12 +173,12 @@ type build struct {
 	delays     delays         // before its earlier restarts; MaxDelay fails it
 
 	shares           []*share                      // its place in line: one for each pool in which it has wanted a step
-	tasks            []*task                       // all that it has wanted, ended ones too, but for those of its groups
+	tasks            []*task                       // all that it has wanted outside its groups, ended ones too
 	wanted           taskSet                       // all for which it waits, in either way, and some that have ended
 	groups           []*group                      // through which it waits for more
-	left             int                           // the steps that it has yet to finish in all cells, as its owner last said
+	left             int                           // its unfinished steps in all cells, as its owner last said
 	parked           []*task                       // one for each pool in which it has any
-	unknownPlatforms map[string]bool               // that its steps name and no builder has had; at most MaxUnknownPlatforms
+	unknownPlatforms map[string]bool               // of its steps, that no builder had; see MaxUnknownPlatforms
 	bookings         map[string]*placement.Booking // by the step's full name; its evaluator bounds its hints
 
 	timing *wire.Timing // of the steps that were run at its turn

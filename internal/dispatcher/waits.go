@@ -245,7 +245,7 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 	case in.pace.results.credit.isSpent() || u.bulky && in.pace.results.credit.short:
 		return t.wait(wire.WaitPaced, "the schedulers are behind in recording results")
 	case u.bulky && p.Work.starts.closed:
-		return t.wait(wire.WaitPaced, "the builders have more slots than processors, and are still starting earlier steps")
+		return t.wait(wire.WaitPaced, "the builders have more slots than processors, and are starting earlier steps")
 	case !in.pace.mustWait(t, share, u):
 	case in.pace.lingers(t, share):
 		return t.wait(wire.WaitPaced, "the last free slots are kept for the next steps of other builds")

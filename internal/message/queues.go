@@ -19,8 +19,8 @@ type Line struct {
 	Drain    ByPriority    // how long all of it will take
 	PerTurn  time.Duration // until the next slot comes free
 	Turns    ByPriority    // how long a newcomer would wait for a slot
-	// Behind says how long the builders need for the steps of many users, beyond those of any one build. It is at most the
-	// time for which their slots or processors have been full, and is always 0 for urgent.
+	// Behind says how long the builders need for the steps of many users, beyond those of any one build. It is at most
+	// the time for which their slots or processors have been full, and is always 0 for urgent.
 	Behind  ByPriority
 	Waiting []Waiting // in no order
 }

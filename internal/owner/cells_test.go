@@ -473,7 +473,7 @@ func TestACellHearsOfARestedBuildOnlyWhenSomethingHasChanged(t *testing.T) {
 	o := f.addOwner()
 	b, updates := o.begin(f.accept("build")), 0
 	connect := func() {
-		o.Connect(0, &stream[*message.Requests]{f, func(requests *message.Requests) { updates += len(requests.Builds) }})
+		o.Connect(0, &stream[*message.Requests]{f, func(sent *message.Requests) { updates += len(sent.Builds) }})
 	}
 	rest := func(why string, left, want int) {
 		t.Helper()

@@ -102,8 +102,8 @@ func (s *scheduler) appliedInCells(outcomes []ledger.Outcome) {
 	}
 }
 
-// maxUnheard bounds the outcomes that wait for a cell, since the ledger cannot. It is over 5 s of the fastest farm's facts,
-// and a loop that takes none for so long has hung.
+// maxUnheard bounds the outcomes that wait for a cell, since the ledger cannot. It is 5 s of the fastest farm's
+// facts, and a loop that takes none for so long has hung.
 const maxUnheard = 1 << 18
 
 // hear ends a cell that is too far behind. The next epoch reads the ledger's state, and needs none of the facts.

@@ -4,8 +4,8 @@ import "hash/maphash"
 
 var seed = maphash.MakeSeed()
 
-// records is a map whose look-ups miss the processor's cache once, where Go's own misses it three times. Every scheduler
-// makes six of them for each step of the farm, in a table that no cache holds.
+// records is a map whose look-ups miss the processor's cache once, where Go's own misses it several times.
+// Every scheduler makes six of them for each step of the farm, in a table that no cache holds.
 type records struct {
 	places []place // their number is 0 or a power of two, and at least half are free
 	count  int
