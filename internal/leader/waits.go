@@ -18,7 +18,7 @@ var activities = map[shard.Activity][2]string{
 	shard.Finished:          {wire.WaitScheduler, "%s has the result, and the schedulers are recording it"},
 	shard.AwaitingLedger:    {wire.WaitScheduler, "%s has yet to hear that the build was accepted"},
 	shard.AwaitingMemory:    {wire.WaitMemory, "other builds fill the memory that %s has for evaluation (memory_bytes)"},
-	shard.BehindOthers:      {wire.WaitMemory, "builds that wait for builders fill the memory that %s has for evaluation (memory_bytes), or this user's part of it"},
+	shard.BehindOthers:      {wire.WaitMemory, "builds that wait for builders fill its part of the memory of %s"},
 	shard.AwaitingProcessor: {wire.WaitProcessor, "other builds keep the processors of %s busy"},
 	shard.ReadingCache:      {wire.WaitCache, "%s is reading recipes or directories from the cache"},
 	shard.WritingCache:      {wire.WaitCache, "%s is storing merged directories in the cache"},

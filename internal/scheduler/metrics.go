@@ -160,8 +160,10 @@ func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
 	usage := s.shard.Usage()
 	scrape.Gauge("quarry_share_builds", "Unfinished builds that this scheduler evaluates.", float64(usage.Builds))
 	scrape.Gauge("quarry_share_builds_in_line", "Those of them that wait for room on it.", float64(usage.InLine))
-	scrape.Counter("quarry_share_evictions_total", "Evaluations that it has dropped for lack of memory, to repeat them later.", float64(usage.Evictions))
-	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free. Near 1 on all, add a scheduler.", usage.Memory)
+	scrape.Counter("quarry_share_evictions_total",
+		"Evaluations that it has dropped for lack of memory, to repeat them later.", float64(usage.Evictions))
+	scrape.Gauge("quarry_share_memory_ratio",
+		"The part of its memory for evaluation that it could not free. Near 1 on all, add a scheduler.", usage.Memory)
 	snapshot, err := s.Snapshot(ctx, nil)
 	scrape.Flag("quarry_leader", "Whether this scheduler leads, and its loop answers.", err == nil)
 	if err != nil {

@@ -42,7 +42,8 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		terms := admission.Terms{Returns: request.GetReturns()}
 		submit := func(reply func(leader.Submitted)) { t.leader.Submit(accepted, terms, reply) }
 		submitted, err := await(ctx, t, submit)
-		if refusal := submitted.Refusal; refusal != nil && refusal.ForSlots && s.isAllHits(ctx, accepted, t.ledger.State().Images()) {
+		refusal := submitted.Refusal
+		if refusal != nil && refusal.ForSlots && s.isAllHits(ctx, accepted, t.ledger.State().Images()) {
 			terms.AllHits = true
 			submitted, err = await(ctx, t, submit)
 		}

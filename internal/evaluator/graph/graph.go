@@ -39,8 +39,8 @@ type Config struct {
 	OutputRoutes map[string]string
 	// FailedFetches has the failures of fetches so far: see Config.NoteFetch.
 	FailedFetches map[step.ID]content.Digest
-	// MayOpen, if set, says whether the graph may now have recipes of so many steps and outputs in all. If not, the next
-	// is stalled as if it had to be fetched.
+	// MayOpen, if set, says whether the graph may now have recipes of so many steps and outputs in all. If not, the
+	// next is stalled as if it had to be fetched.
 	MayOpen func(steps int) bool
 	// RunsSteps is false for a query, which goes on beside a failure.
 	RunsSteps bool

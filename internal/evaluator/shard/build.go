@@ -83,7 +83,8 @@ func (s *Shard) status(b *build) Status {
 	if b.hasUnsent() || b.inLine {
 		status.Rested = false
 	}
-	if b.blocked && b.account.bytes == 0 || status.Activity == BehindOthers && s.config.Ledger.Protocol() < knowsBehindOthers {
+	isUnknown := status.Activity == BehindOthers && s.config.Ledger.Protocol() < knowsBehindOthers
+	if isUnknown || b.blocked && b.account.bytes == 0 {
 		status.Activity = AwaitingMemory
 	}
 	return status

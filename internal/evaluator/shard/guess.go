@@ -62,7 +62,8 @@ func (e *Evaluation) speculate(generator *step.Task, asked []recipe.Reference) {
 	g := &guess{Occasion: speculate.Occasion{Generator: generator}, of: b}
 	b.generators[generator.ID] = g
 	earlier := s.history.Before(generator)
-	if len(earlier) == 0 || len(b.guesses) == maxGuesses || s.line.standing > 0 || s.session == nil || b.session != s.session {
+	if len(earlier) == 0 || len(b.guesses) == maxGuesses || s.line.standing > 0 ||
+		s.session == nil || b.session != s.session {
 		return
 	}
 	g.Asked, g.Earlier = asked, earlier

@@ -133,7 +133,7 @@ func (s *Shard) holds(b *build) int64 {
 	return bytes
 }
 
-// recount follows a change of what a build holds, or of whether that counts. Each tick makes up for those that it misses.
+// recount follows a change of what a build holds, or of whether that counts. Each tick does so for all.
 func (s *Shard) recount(b *build) {
 	if b.share == nil {
 		return

@@ -74,7 +74,8 @@ func waits(e *Evaluation) bool { return (&world{e: e}).Full() }
 // expectOrder has the builds that have places end, one after another.
 func (h *host) expectOrder(order ...*Evaluation) {
 	for i := range order {
-		if at := slices.IndexFunc(order, waits); at != i || slices.ContainsFunc(order[i:], func(e *Evaluation) bool { return !waits(e) }) {
+		hasLeft := func(e *Evaluation) bool { return !waits(e) }
+		if at := slices.IndexFunc(order, waits); at != i || slices.ContainsFunc(order[i:], hasLeft) {
 			h.t.Fatalf("after %d turns, number %d is the first that waits, or a later one has passed it", i, at)
 		}
 		h.line.placed[0].evaluation.Finish(evaluator.Result{}, nil)
@@ -87,7 +88,8 @@ func (h *host) expectOrder(order ...*Evaluation) {
 func TestTheLineGoesByPriorityAndThenByAge(t *testing.T) {
 	h := newHost(t)
 	h.arriveAll(2, oneUser)
-	batch, older, younger, other, urgent := h.arrive("b", wire.Batch), h.arrive("one", 0), h.arrive("one", 0), h.arrive("other", 0), h.arrive("one", wire.Urgent)
+	batch, older, younger := h.arrive("b", wire.Batch), h.arrive("one", 0), h.arrive("one", 0)
+	other, urgent := h.arrive("other", 0), h.arrive("one", wire.Urgent)
 	if status := h.status(older.build); status.Activity != AwaitingProcessor || status.Rested {
 		t.Errorf("a build in line reports %+v", status)
 	}
@@ -113,7 +115,8 @@ func TestOpenWantsStopTheLineEvenOnceTheirBuildsAreEvicted(t *testing.T) {
 	}
 	inLine := h.Usage().InLine
 	h.makeRoom(h.config.BuildsBytes, lastHandle)
-	if h.tick(1); h.memory.wants > allowance || h.memory.wants < allowance/2 || h.Usage().InLine != inLine || h.evictions == 0 {
+	h.tick(1)
+	if h.memory.wants > allowance || h.memory.wants < allowance/2 || h.Usage().InLine != inLine || h.evictions == 0 {
 		t.Errorf("wants take %d bytes, and with %d in line it came to %+v", h.memory.wants, inLine, h.Usage())
 	}
 }
@@ -193,7 +196,8 @@ func TestABuildInLineFetchesNoPagesAndWantsNothing(t *testing.T) {
 		steps = append(steps, fmt.Sprintf(`"%d": {"run": ["touch", "%[1]d"], "outputs": {"out": "%[1]d"}}`, i))
 		inputs = append(inputs, fmt.Sprintf(`"%d": "%[1]d^out"`, i))
 	}
-	text := fmt.Sprintf(`{"steps": {%s, "all": {"inputs": {%s}}}, "outputs": {"out": "all^out"}}`, strings.Join(steps, ","), strings.Join(inputs, ","))
+	text := fmt.Sprintf(`{"steps": {%s, "all": {"inputs": {%s}}}, "outputs": {"out": "all^out"}}`,
+		strings.Join(steps, ","), strings.Join(inputs, ","))
 	h, runtime, bundle := newHost(t), new(eagerRuntime), new(content.Bundle)
 	recipe, _, err := seal.NewSealer(loneRecipe(text), bundle).Seal(t.Context(), "build.json")
 	if err == nil {

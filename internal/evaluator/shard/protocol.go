@@ -99,7 +99,7 @@ type Load struct {
 	Orders     uint64 // how many it has received on this stream
 	Processors int
 	Busy       int     // builds that wait neither for a builder nor for each other
-	Queued     int     // those of them that wait for a processor
+	Queued     int     // those of them that wait for a processor; only a leader of protocol 10 asks
 	Stalled    int     // see Status
 	Memory     float64 // the part of its budget that it could not free
 	DeadCaches int     // cache nodes that do not answer it
@@ -168,6 +168,6 @@ const (
 	ReadingCache
 	WritingCache
 	CheckingCache
-	// BehindOthers is AwaitingMemory where only builders can make room. It is no sign of a full scheduler, and no stall.
+	// BehindOthers is AwaitingMemory where only builders can make room. It is no sign of overload, and no stall.
 	BehindOthers
 )
