@@ -38,6 +38,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Owners beside the shards](owners.md) | Wants, events and timings go past the leader, and cells push what has changed. A Day's added p99 fell from 1.6 s to 0.4. |
 | [The ledger's loop: decoding ahead](decoding-ahead.md) | Entries are decoded and looked up while the disks sync them. A step takes the leader's loop about 11 µs. |
 | [When builds leave an evaluator](moving-builds.md) | Death takes all of them. From one that lives, they go only as fast as another has time. |
+| [One line at each evaluator](the-line.md) | Large builds wait before they cost anything, in order of age. Turns by user made each ten times as dear. |
 | [More builds than the schedulers can carry](overload.md) | A window of unfinished builds keeps them at full speed, but accepted builds still wait too long. |
 | [Late copies of a request](late-copies.md) | The leader turns away a copy that a later one has overtaken. |
 | [A leader whose disk is slow](slow-disks.md) | It hands over after five seconds of slow syncs, if another scheduler's disk is five times as quick. |

@@ -6,6 +6,6 @@
 
 **Cause, as read.** Every build becomes a waiter of every step.
 
-**A fix to try.** A cap on open wants, so that most builds wait and then find hits. Admission cannot mend it.
+**Mended in part.** Most now [wait in line](../the-line.md#builds-behind-one-step), and the farm keeps about its pace. But each still costs 55 ms as hits, so 6,000 need most of a minute of 8 cores.
 
 **Test.** `starved_builder_builds_behind_one_step_crawl.py`, in `test/known`, is marked.

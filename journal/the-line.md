@@ -1,0 +1,65 @@
+# One line at each evaluator
+
+**Outcome.** A large build waits before it opens its large recipe, until its evaluator has processors and memory, and the cells have taken the wants of those before it. With admission by that line, twice the capacity no longer collapses. Accepted builds still wait longer than the aim of 5 s, and thousands behind one step still take longer than they should.
+
+## The problem
+
+Every accepted build began at once. Under overload each got a thinner slice of the processors, they evicted each other, and [the schedulers carried less the more they were offered](overload.md).
+
+## The design
+
+- The graph asks before it opens a recipe that takes the build past 1,024 steps. After a no, that recipe is stalled as if it had to be fetched, and none of its pages is. So a configure step and a small build never wait, and nothing has to be predicted.
+- A build that leaves the line has a *place* until it has walked its graph, and its wants are on their way. One more may work than there are processors. Only one may while the builds that are under way queue for those.
+- The line gives out half of the builds' memory, and three quarters of that for wants. The second is the cap on open wants: about 10 million for each of five schedulers by default, or 330 waiters of a rebuild of 30,000 steps.
+- A build that gets nowhere loses its place after 1 s. After 5 s its memory counts as free, and it is evicted if that is needed.
+
+| option | verdict |
+| --- | --- |
+| Wait where memory is charged, before a fetch | Not built. A build holds claims on blobs there, for which others wait. |
+| A cap on each step's waiters | Not built. A build learns that it is an heir only with its first batch, which has up to 16,384 members. To wait cheaply it would have to drop its evaluation, and a walk costs about what being a waiter does. |
+| Never evict | Not built. Builds that wait for a step that nobody can run would fill the memory, and hold up everybody. |
+| Users take turns | Built first, and **wrong**: see below. |
+| **By priority and age. A user with over 32 in line gets every other turn** | Built. |
+
+## What each part gave
+
+Five schedulers had one core and 1 GiB each, with 125 stand-ins and builds of 40,000 steps. They carry 4 builds a second, and were offered 8 for 40 or 50 s. These are single runs on 8 cores of a shared machine, so trust the counts.
+
+| | unfinished after 90 s | evictions | repeats | added p50; p99, s |
+| --- | --- | --- | --- | --- |
+| users take turns; three quarters of the memory; four builds at work | over 100 | 304, with those in line | 84 | |
+| half of the memory, wants counted, and two at work | 19 of 334 | 3 | 112 | 12; 86 |
+| by age, and admission by the line | 0 of 215 | 0 | 1 | 4.7; 15.7 |
+
+The last row has two changes, of which only the sum was measured. The first two rows had the earlier admission, which refused nothing.
+
+**Order matters more than fairness.** A few users send most builds, so turns put some 40 s behind their neighbours. A page remembers only its last visit. A build that came out of order took 0.5 to 2 s of a processor, where one in order takes 0.07, and it spoilt the pages for the next. I had blamed the collector, since the heaps stood at their limit. It took a tenth of the time, and 574 MiB were live.
+
+## Builds behind one step
+
+They wait for one slow step, and then all need the same 20,000. Schedulers had 1 GiB, and shared 8 cores with three real builders.
+
+| | builds | all ended after, s | one alone, s | evictions after that step | largest scheduler, MiB |
+| --- | --- | --- | --- | --- | --- |
+| the line counts only evaluations | 6,000 | 222 | 41 | 2,017 | 2,233 |
+| and wants, also those of evicted builds | 3,000 | 117 | 64 | 0 | 1,026 |
+
+In the first, builds that lacked room for wants seemed dormant. They were evicted for the next in line, while their wants stayed. What is left in the second is mostly the evaluations themselves: 55 ms for each build, even as hits.
+
+While they all wait, the evaluator is idle, and lets the line through at one memory's worth in 5 s. That evicted 944 builds, and is the price of holding up nobody.
+
+## Credit
+
+I logged each mailbox whose oldest item had waited 150 ms, in the first and the last run of the overload.
+
+| mailbox | most items | longest wait, ms |
+| --- | --- | --- |
+| a cell's loop | 10,340; 4,533 | 2,806; 542 |
+| loans | 28; 2 | 1,155; 181 |
+| owner to cell | 17; 12 | 825; 599 |
+| cell to owner | 6; 17 | 603; 898 |
+| cell to leader | 56; 85 | 561; 255 |
+| leader to owner, owner to shard, and back | 4; 1 | 308; 162 |
+
+So no stream grew. Wants had credit in items already, and in bytes by the leader's allowance. Each has one answer, and the credit goes back behind the answers. I therefore wrote no common type of stream, and no credit for answers.
+One thing changed: the credit no longer waits for a cell that has been silent for 0.3 s. A cell that is slow and speaks still sets the pace for all. That is what stops the line when a cell is full. Credit for each cell would need each build's unsent wants sorted by cell.
