@@ -6,16 +6,16 @@ In two Days on 1,000 builders, configure staged for 186 and 307 ms around the me
 
 Most were not. They were *stale*. Some 35 runs are under way at any time, and each holds its view for 5 to 12 s. So the builder that comes free has a view from 35 commits ago, and one commit in 20 edits a hundred directories. Each changed directory is fetched, and then listed anew through FUSE. Placement took a tree to last 4,000 runs, which holds for its bytes but not for its listings, and did not know that a view can be in use.
 
-These are Day's own trees, with the store in memory, on one core of a machine that was very busy. So only their ratios count.
+These are Day's own trees, with the store in memory. Both machines had other work. A round trip through FUSE costs more between the cores of a virtual machine.
 
-| the builder has | staging, ms |
-| --- | --- |
-| nothing | 323 |
-| the files, but its view is in use | 181 |
-| a view from 100 commits ago | 133 |
-| from 34 | 75 |
-| from 8 | 39 |
-| from the last | 25 |
+| the builder has | mean staging, ms: one core | eight cores of a virtual machine |
+| --- | --- | --- |
+| nothing | 323 | 1,358 |
+| the files, but its view is in use | 181 | 727 |
+| a view from 100 commits ago | 133 | 316 |
+| from 34 | 75 | 226 |
+| from 8 | 39 | 43 |
+| from the last | 25 | 29, and 15 at the median |
 
 ## Options
 
@@ -42,6 +42,10 @@ With 4 builders at 1.2 runs a second, as in the small Day, the mean fell from 47
 
 ## A step takes over its view
 
-A lease that came while its inputs were being read ahead found that view held, and filled a second. For a packaging step of 330 files in as many directories, that took 49 to 58 ms in place of 8 to 14. The step now ends that reading, and takes the view with all that the kernel has of it. The fetching goes on, since the prefetch may be for a variant.
+A lease that came while its inputs were being read ahead found that view held, and filled a second. For a packaging step of 330 files in as many directories, that took 49 to 58 ms in place of 8 to 14, and 212 to 362 on the virtual machine. The step now ends that reading, and takes the view with all that the kernel has of it. The fetching goes on, since the prefetch may be for a variant.
 
 **Tests.** `TestAGeneratorInDemandFindsAViewOfARecentCommit`, `TestAPrefetchWithASampleTakesOnlyItsReadSet` and `TestAStepTakesOverTheViewThatIsBeingReadAhead`.
+
+## The second run of all
+
+An edit of a comment had become 0.1 s slower on one machine. A developer of the client traced that to the second configure, which is the first with a habit: nothing said that the kernel had what the first had read, so it was all read again. A run that offers a sample now reads its own view ahead, after its result is recorded. With Day's tree, the second run staged in 9 and 12 ms, where it had taken 75 and 91. The test is `TestAGeneratorsFirstRunLeavesItsViewReadyForTheSecond`.

@@ -46,6 +46,7 @@ type Attempt struct {
 	root       root
 	result     *outputs.Result
 	sample     []*content.Blob
+	readSet    views.ReadSet // of that sample
 	rehearsal  atomic.Pointer[outputs.Rehearsal]
 	workspace  *workspace // nil for an ordinary step
 	action     *action    // nil for the step of a recipe

@@ -17,6 +17,7 @@ type readsAsBefore struct {
 	*rig
 	sample []content.Mount
 	runs   int
+	stores bool // its sample, before its files are released
 }
 
 func unread() string { return strings.Repeat("x", 32<<20) }
@@ -51,6 +52,9 @@ func (h *readsAsBefore) generate(which string, lost ...string) (*Attempt, error)
 	}
 	task.Sample, h.runs = h.sample, 0
 	attempt, err := h.Run(h.Context(), task, Hooks{Starting: func() { h.runs++; call(h.starting) }})
+	if h.stores {
+		attempt.StoreSample(h.Context())
+	}
 	attempt.Release()
 	return attempt, err
 }
@@ -102,14 +106,25 @@ func TestAPrefetchWithASampleTakesOnlyItsReadSet(t *testing.T) {
 			t.Fatalf("it fetched the whole tree, or gave %v", err)
 		}
 	}
-	if !has("as ever") || !strings.Contains(string(h.readSetOf("usual")), "usual\x00") {
-		t.Error("the read set has not been fetched, and read")
+	if left := h.leftToReadAhead(); !has("as ever") || len(left) > 0 {
+		t.Errorf("the read set has not been fetched, or %v not read", left)
 	}
 }
 
-// readSetOf returns what the kernel has read of those inputs.
-func (h *readsAsBefore) readSetOf(which string) views.ReadSet {
-	inputs, err := h.trees.Load(h.Context(), h.inputs(which))
+func TestAGeneratorsFirstRunLeavesItsViewReadyForTheSecond(t *testing.T) {
+	h := &readsAsBefore{rig: newRig(t, 1<<30), stores: true}
+	if h.views == nil {
+		t.Skip("it takes /dev/fuse")
+	} else if _, err := h.generate("usual"); err != nil {
+		t.Fatal(err)
+	} else if left := h.leftToReadAhead(); len(left) > 0 {
+		t.Errorf("the second would wait for %v", left)
+	}
+}
+
+// leftToReadAhead returns the files that the usual run would have read before its start.
+func (h *readsAsBefore) leftToReadAhead() (left []string) {
+	inputs, err := h.trees.Load(h.Context(), h.inputs("usual"))
 	if err != nil {
 		h.Fatal(err)
 	}
@@ -118,7 +133,8 @@ func (h *readsAsBefore) readSetOf(which string) views.ReadSet {
 		h.Fatal(err)
 	}
 	defer view.Release()
-	return view.ReadSet()
+	view.ReadAhead("usual\x00which\x00", func(r views.Reading) bool { left = r.Files; return false })
+	return left
 }
 
 func TestAGeneratorThatLeavesItsReadSetWhileTheCacheStallsRunsAgain(t *testing.T) {

@@ -158,6 +158,7 @@ func (a *Attempt) offerSample() {
 	}
 	if readSet := a.stage.ReadSet(); readSet != "" {
 		add(readSetName, []byte(readSet))
+		a.readSet = readSet
 	}
 }
 
@@ -171,8 +172,12 @@ func (s *samples) mayOffer() bool {
 	return true
 }
 
-// StoreSample uploads the Sample, if there is one. No build waits for that, and a failure costs only time.
+// StoreSample uploads the Sample, if there is one, and prepares the run's view for the next, which will name that.
+// No build waits for either, and a failure costs only time.
 func (a *Attempt) StoreSample(ctx context.Context) {
+	if a.readSet != "" {
+		defer a.executor.stager.ReadAheadIn(ctx, a.stage, a.readSet)
+	}
 	for _, blob := range slices.Backward(a.sample) { // the small one first
 		bundle := &content.Bundle{Bulk: true}
 		bundle.Add(blob)

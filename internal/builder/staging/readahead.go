@@ -39,3 +39,10 @@ func (s *Stager) readAhead(ctx context.Context, view *views.View, readSet views.
 			s.Sandbox.ReadAhead(ctx, sandbox.Dir{Name: view.Name()}, sandbox.Reading(r))
 	})
 }
+
+// ReadAheadIn follows a run that has ended, and has shown its read set. That spares the next run the same.
+func (s *Stager) ReadAheadIn(ctx context.Context, st *Stage, readSet views.ReadSet) {
+	if view := st.lowerView(); view != nil {
+		s.readAhead(ctx, view, readSet, nil)
+	}
+}

@@ -283,4 +283,5 @@ func (st *Stage) Release() {
 	for _, release := range st.releases {
 		release()
 	}
+	st.views = nil // they may now change
 }
