@@ -192,6 +192,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Fetching twice](fetching-twice.md) | A budget bounds the bytes that a reader gets twice, and a builder blames only its own link. |
 | [The roofline of a step](roofline-of-a-step.md) | Why no new design for inputs would meet the targets for trivial steps and for Small Day |
 | [Timing sleeps](timing-sleeps.md) | How a guarded builder knows that a step did not wait for its files |
+| [Keeping to bookings](keeping-bookings.md) | Links and last steps left the builders that had fetched for them. |
 | [Standing by](standing-by.md) | Each run of a generator has another builder prepare its tree for the next. |
 | [Reading ahead](reading-ahead.md) | Who brings the large inputs of a booked step into the kernel, and when |
 | [Untouched copies](untouched-copies.md) | How a guarded builder knows that a step only read its inputs |

@@ -88,9 +88,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 	known := bd.recognize(wants)
 	settled := bd.lookAgain(wants, known)
 	for i, want := range wants {
-		if len(b.bookings) > 0 {
-			b.fulfilBooking(step.FullName(want.Route, want.Name))
-		}
+		booking := b.fulfilBooking(want.Task)
 		if len(bd.takeover.failures) > 0 && bd.resumes(b) && bd.answerLate(b, want) {
 			continue
 		}
@@ -119,6 +117,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		}
 		if t == nil {
 			t = bd.newTask(key)
+			t.booked = booking.Builder()
 		}
 		b.wanted.add(t)
 		bd.join(t, b, want)

@@ -91,6 +91,74 @@ func TestVariantsOfALinkAreBookedApart(t *testing.T) {
 	}
 }
 
+// variant returns a link of twelve libraries, whose first is that build's own.
+func variant(name string, build int) step.Want {
+	link := wide(name, 1)
+	link.ID = content.Sum([]byte(name + strconv.Itoa(build)))
+	for library := range 12 {
+		path := strconv.Itoa(library)
+		file := content.File(content.Ref{Digest: content.Sum([]byte(name + path + ".a")), Size: 3 << 20}, false)
+		link.Inputs = append(link.Inputs, content.Mount{Path: path, Node: file})
+	}
+	link.Inputs[0].Node.Digest = link.ID
+	return link
+}
+
+func hintOf(want step.Want, known int) step.Upcoming {
+	return step.Upcoming{Name: want.Name, Command: want.Command, Image: image, Inputs: want.Inputs[:known]}
+}
+
+func TestOnlyTheLongestLinksVariantsFetchForACoreEach(t *testing.T) {
+	const variants = 9
+	f := newFarm(t)
+	for i := range 140 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Cores = 1
+	}
+	for name, takes := range map[string]time.Duration{"long": 7 * time.Second, "short": 2 * time.Second} {
+		f.submit(name, "u", wants(name)...)
+		f.finish(takes, f.builders...)
+	}
+	for i := range variants {
+		f.submit(strconv.Itoa(i), "u")
+		f.Expect(strconv.Itoa(i), []step.Upcoming{hintOf(variant("short", i), 11), hintOf(variant("long", i), 10)})
+	}
+	f.flush()
+	fetchers := map[int]int{} // by the number of inputs
+	for _, b := range f.builders {
+		if len(b.prefetches) > 0 {
+			fetchers[len(b.prefetches[0].GetInputs())]++
+		}
+	}
+	if fetchers[10] != variants || fetchers[11] > variants/2 {
+		t.Errorf("%d builders fetch for the long link, and %d for the short one", fetchers[10], fetchers[11])
+	}
+}
+
+// Placement never hears that a builder has dropped a file.
+func TestAStepKeepsToItsBookingThoughAnotherBuilderOnceHadMore(t *testing.T) {
+	for name, link := range map[string]step.Want{"a link": variant("link", 0), "a bulky step": linkOfBuild(0, 0)} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			once, booked := f.addBuilder("once", 32), f.addBuilder("booked", 32)
+			f.Fleet.Drain(booked.name)
+			earlier := step.Want{Task: new(*link.Task)}
+			earlier.ID = content.Sum([]byte("earlier"))
+			f.submit("earlier", "u", earlier)
+			f.succeed(once)
+			f.Fleet.Undrain(booked.name)
+			f.Fleet.Drain(once.name)
+			f.submit("build", "u")
+			f.Expect("build", []step.Upcoming{hintOf(link, len(link.Inputs)-1)})
+			f.flush()
+			f.finishPrefetches()
+			f.Fleet.Undrain(once.name)
+			f.Want("build", []step.Want{link})
+			f.flush()
+			f.wantRunning(map[*builder]int{once: 0, booked: 1})
+		})
+	}
+}
+
 // linkOfBuild returns a wide link with one input of its own.
 func linkOfBuild(build, own int) step.Want {
 	link := wideLink()

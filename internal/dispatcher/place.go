@@ -65,7 +65,7 @@ func (as *assigner) place(t *task, s *share, u urgency, ahead int) (b *builder, 
 // placeFirst is place for a step that has met no trouble. It returns nil if placement knows of no builder with room.
 func (as *assigner) placeFirst(t *task, s *share, u urgency, ahead int) (b *builder, wait bool) {
 	options := as.options(t)
-	if options.Ahead = ahead; t.awaited != nil {
+	if options.Ahead, options.Booked = ahead, t.booked; t.awaited != nil {
 		options.Waited = as.now - t.since
 	}
 	if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
@@ -118,7 +118,12 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 	if b.bookings == nil {
 		b.bookings = map[string]*placement.Booking{}
 	}
-	for _, hint := range upcoming {
+	usual := make([]time.Duration, len(upcoming))
+	for i, hint := range upcoming {
+		usual[i] = es.history.Usual(history.Of(step.FullName(hint.Route, hint.Name), string(hint.Command)))
+		b.longestHint = max(b.longestHint, usual[i])
+	}
+	for i, hint := range upcoming {
 		platform, _ := hint.Command.Placement()
 		p := es.Fleet.Pool(platform, hint.Image)
 		if len(p.Members) == 0 {
@@ -127,7 +132,7 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 		options := es.options(&task{pool: p, need: needOf(hint.Command)})
 		options.Another = options.Any() // a booking leaves the emptiest as it is
 		name := step.FullName(hint.Route, hint.Name)
-		options.Exposed = exposure(es.history.Usual(history.Of(name, string(hint.Command))))
+		options.Exposed, options.Shorter = exposure(usual[i]), b.longestHint-usual[i]
 		b.bookings[name] = es.placer.Anticipate(es.placer.Describe(name, string(hint.Command), hint.Inputs), b.bookings[name], options)
 	}
 }
@@ -135,11 +140,16 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 // stride is a prime that spreads choices over a pool, whose neighbours may share a machine.
 const stride = 7919
 
-func (b *build) fulfilBooking(name string) {
-	if booking, booked := b.bookings[name]; booked {
-		booking.Fulfil()
-		delete(b.bookings, name)
+// fulfilBooking ends the build's booking for a step that it now wants, and returns that, or nil.
+func (b *build) fulfilBooking(wanted *step.Task) *placement.Booking {
+	if len(b.bookings) == 0 {
+		return nil
 	}
+	name := step.FullName(wanted.Route, wanted.Name)
+	booking := b.bookings[name]
+	booking.Fulfil()
+	delete(b.bookings, name)
+	return booking
 }
 
 // keepWarm has more builders fetch t's inputs, if they are a large tree that is in demand.

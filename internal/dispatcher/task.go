@@ -94,6 +94,8 @@ type task struct {
 	unstoppable *unstoppable // nil until its step has had all its stops
 	awaited     *builder     // for whose slot it was set aside, since that one has its inputs
 
+	booked *placement.Builder // that has fetched for it, or nil
+
 	// These count the runs that came to nothing.
 	failedOn      []string         // the builder of each failed run
 	uncounted     int              // more failed runs, under earlier leaders, which count only for inherited builds
@@ -180,6 +182,7 @@ type build struct {
 	parked           []*task                       // one for each pool in which it has any
 	unknownPlatforms map[string]bool               // of its steps, that no builder had; see MaxUnknownPlatforms
 	bookings         map[string]*placement.Booking // by the step's full name; its evaluator bounds its hints
+	longestHint      time.Duration                 // that any of those usually takes
 
 	timing *wire.Timing // of the steps that were run at its turn
 }

@@ -12,6 +12,9 @@ const (
 	minPrefetch = 1 << 20
 	// aheadDiscount says how much less it costs to fetch while the step waits for other inputs anyway.
 	aheadDiscount = 6
+	// A step that is patientFrom shorter than another can afford to share a core. Its bytes count in full, since those
+	// of all such steps together are what fills the cache nodes.
+	patientFrom = 500 * time.Millisecond
 )
 
 // A Booking is a builder's expectation of a step. Steps that wait for one shared input become ready
@@ -25,6 +28,14 @@ type Booking struct {
 	step    *Step // as far as it is known
 	load    int64 // see Step.load
 	builds  int   // that share it; 0 once it has ended
+}
+
+// Builder returns nil if the booking is nil.
+func (k *Booking) Builder() *Builder {
+	if k == nil {
+		return nil
+	}
+	return k.builder
 }
 
 // Cancel ends one build's part in a booking, which may be nil.
@@ -121,6 +132,8 @@ func (p *Placer) book(s *Step, o Options) *Booking {
 		}
 		if s.bulky() {
 			cost += time.Minute*time.Duration(b.bulkyPerCore()) + p.neighbourCost(s, b)
+		} else if o.Shorter >= patientFrom {
+			cost += p.timeToFetch(b, s.missing(b)*3/2)
 		}
 		if best == nil || cost < bestCost {
 			best, bestCost = b, cost

@@ -68,6 +68,8 @@ type Options struct {
 	Suits, Fits func(*Builder) bool
 	// Emptiest is the builder with the most free slots, and Another is one more to consider. Each may be nil.
 	Emptiest, Another *Builder
+	// Booked, if set, has fetched for the step.
+	Booked *Builder
 	// Any, if set, returns some builder, and another at each call. A bulky step considers several, and so does one
 	// that is exposed while another drags.
 	Any func() *Builder
@@ -76,6 +78,8 @@ type Options struct {
 	Proven []*Builder
 	// Exposed is how much of the step's time would hold up its build if a builder dragged; 0 if it has slack.
 	Exposed time.Duration
+	// Shorter is by how much a step to be booked is, than the longest that its build has announced.
+	Shorter time.Duration
 	// Waited is how long the step has waited for a better builder, and Ahead how many others do so before it.
 	Waited time.Duration
 	Ahead  int
@@ -95,6 +99,11 @@ func (p *Placer) Choose(s *Step, o Options) (best *Builder, wait bool) {
 	fullSlots := 0
 	p.candidates(s, o, func(b *Builder) {
 		risk := o.lossToDrag(b)
+		// Another builder may have dropped what it is thought to hold, and has no view of it. Or it is booked for a
+		// step that has come in the same instant, and that would then have to leave too.
+		if o.Booked != nil && b != o.Booked {
+			risk += p.timeToFetch(b, min(s.large, heavyWeight))
+		}
 		if o.Risk != nil {
 			risk += o.Risk(b)
 		}
@@ -133,11 +142,15 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 			}
 		}
 	}
+	offer(o.Booked)
 	offer(s.lineage.last)
 	if set := s.lineage.warm; set != nil {
 		for _, member := range set.members {
 			offer(member.builder)
 		}
+	}
+	for i := 0; !s.bulky() && i < min(len(s.lineage.bookings), maxCandidates); i++ { // of its variants
+		offer(s.lineage.bookings[i].builder)
 	}
 	if s.directories != nil {
 		for _, b := range s.directories.recent {
