@@ -141,8 +141,8 @@ func TestAStepKeepsToItsBookingThoughAnotherBuilderOnceHadMore(t *testing.T) {
 			f := newFarm(t)
 			once, booked := f.addBuilder("once", 32), f.addBuilder("booked", 32)
 			f.Fleet.Drain(booked.name)
-			earlier := step.Want{Task: new(*link.Task)}
-			earlier.ID = content.Sum([]byte("earlier"))
+			earlier := wide(link.Name, 1)
+			earlier.Inputs = link.Inputs
 			f.submit("earlier", "u", earlier)
 			f.succeed(once)
 			f.Fleet.Undrain(booked.name)
