@@ -61,4 +61,11 @@ Niceness covers only a step's own process. In the workload below that was 7 of 2
 
 We took 80%, and only while a build with few steps in line has had a lease in the last 3 s. So a lone build and a storm pay only for the window's opening, which takes under 2 s. A pool with at most two slots for each processor, which is the default, has no window.
 
+| as built, seed 2 | small builds' added p50; p99, s | the rebuild, s | a cold build alone, s |
+| --- | --- | --- | --- |
+| no window | 3.94; 6.37 | 15.3 | 21.5 |
+| the window | 0.39; 2.60 | 15.8 | 20.3 |
+
+With seed 1 the slowest builds were among the first, and lost most in staging configure. That tail was not traced further.
+
 **What is left.** The window goes by the processors that builders report. Twenty builders that each report all of one machine's get a least window that never binds, so this would have done nothing for the farm above. There only admission helps.

@@ -34,11 +34,13 @@ On 8 cores of a shared virtual machine, two runs each, in turn.
 
 The same machine took 23 µs for a step with one waiter. So one more want costs 0.3 µs there, which is at the target and not below it, and a step's cost still grows with its waiters.
 
-Three more changes save messages, which that benchmark does not count. They were measured only together, and with other work.
+Three more changes save messages, which that benchmark does not count. Their gain is not measured.
 
 - **An heir hears once a tick** while it has over 64 steps in the cell. Each result used to be one delivery and one wake-up for every heir. The build that first wanted the step hears at once, so no shared step starts later. An heir's own step that needs an inherited one may start up to 0.1 s later, while the heir has that many left.
 - **A rested build is told to a cell only when something has changed.** Each wake-up had sent an update to every cell.
 - **A tick visits only the builds whose steps have started or ended.**
+
+`stand-in-day --builds 160 --rate 4 --time-scale 0.25` on 8 cores has only 1.3 wants a step, and so next to no heirs. There the loops took 6.8 s of CPU in 19 s before these changes, and 7.0 s after, which is about 85 µs a step. So nothing was gained for a step with one waiter. At that cost eight cells would carry 49,000 steps a second at 0.52 of a core each. That rate was not run, since 8 cores cannot offer it.
 
 ## Not built
 
