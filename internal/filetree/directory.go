@@ -88,7 +88,7 @@ func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) erro
 		return err
 	}
 	d.entries, d.marks = members, make([]mark, len(members))
-	for i := range d.entries {
+	for i := len(d.entries) - 1; i >= 0; i-- { // so that the pool takes them in their order
 		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
 			d.parts.expect(1)
 			// Readers of the other members look at this one's kind meanwhile.
@@ -98,7 +98,7 @@ func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) erro
 			})
 		}
 	}
-	for first := filesPerJob; first < len(d.entries); first += filesPerJob {
+	for first := (len(d.entries) - 1) / filesPerJob * filesPerJob; first > 0; first -= filesPerJob {
 		d.parts.expect(1)
 		r.pool.add(func(r *reader) {
 			d.parts.report(first, r.inDirectory(d.at, func(fd int) error { return r.readBatch(fd, d, first) }))

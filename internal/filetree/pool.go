@@ -3,6 +3,7 @@ package filetree
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -13,7 +14,8 @@ const maxReaders = 24
 // on: one means nothing to another reader.
 type job func(*reader)
 
-// A pool runs jobs, which may add more, and takes on readers as a backlog forms.
+// A pool runs jobs, which may add more, and takes on readers as a backlog forms. The latest go first, so that
+// directories are finished all through a scan. Level by level, nearly all would wait for the last level.
 type pool struct {
 	ctx   context.Context //nolint:containedctx // A pool lasts for one call.
 	stats *StatCache      // may be nil
@@ -47,6 +49,7 @@ func (c *pool) lock() {
 func (c *pool) add(jobs ...job) {
 	c.lock()
 	c.jobs = append(c.jobs, jobs...)
+	slices.Reverse(c.jobs[len(c.jobs)-len(jobs):]) // these keep their order
 	more := max(0, min(c.busy+len(c.jobs), c.most)-c.readers)
 	c.readers += more
 	c.mu.Unlock()
@@ -70,8 +73,8 @@ func (c *pool) work() {
 			c.changed.Wait()
 			continue
 		}
-		next := c.jobs[0]
-		c.jobs = c.jobs[1:]
+		next := c.jobs[len(c.jobs)-1]
+		c.jobs = c.jobs[:len(c.jobs)-1]
 		c.busy++
 		c.mu.Unlock()
 		next(r)

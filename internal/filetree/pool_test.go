@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,5 +85,23 @@ func TestScanReadsFilesOfOtherUsers(t *testing.T) {
 	succeed(t, err)
 	if node, err := scan(t, new(content.Bundle), path); err != nil || node.Ref != content.RefOf(data) {
 		t.Errorf("got %v, %v", node, err)
+	}
+}
+
+// A keyed build asks the cache about each directory as it is finished, beside the scan.
+func TestDirectoriesAreFinishedLongBeforeTheScanIs(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	files := map[string]string{}
+	for i := range 1200 {
+		files[fmt.Sprintf("%02d/%02d", i/60, i%60)], files[fmt.Sprintf("%02d/below/a", i/60)] = "early", "early"
+	}
+	root, bundle := lay(t, files), new(content.Bundle)
+	var once sync.Once
+	scanner := filetree.NewScanner(bundle, filetree.Options{Hashed: func([]*content.Directory) {
+		once.Do(func() { succeed(t, os.WriteFile(root+"/19/00", []byte("late"), 0o600)) })
+	}})
+	_, err := scanner.Resolve(t.Context(), []string{root})
+	if succeed(t, err); bundle.Get(content.Sum([]byte("late"))) == nil {
+		t.Error("the last directory was read before the first was told of")
 	}
 }
