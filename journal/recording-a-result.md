@@ -54,7 +54,7 @@ The second election's leader was lost with its log, and its cause is unknown. He
 | option | why not |
 | --- | --- |
 | Let a critical result skip the wait for a commit's turn | It saves 2.5 ms a hop, or 1% of Day's added wait. Archives and links alone are 300 results a second, so it would double the syncs. |
-| Let a host that has an entry on its disk, as the leader has, take it for committed | It saves two messages of seven. But the rules for old disks assume that only a leader decides that. |
+| Let a host that has an entry on its disk, as the leader has, take it for committed | It saves two messages of seven. But the rules for old disks assume that only a leader decides that. **Superseded:** it was [built later](commits-at-the-host.md). |
 | Move cells off a host that loses much time | In that Day every scheduler lost over half at some time, so cells would have moved again and again. Each move holds them up for 0.6 s. |
 
 ## The cost of following

@@ -121,7 +121,8 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 			}
 		}
 		isUnasked := func(tree content.Ref) bool { _, known := u.marked[tree.Digest]; return !known }
-		if trustMarks && slices.ContainsFunc(trees, isUnasked) && !isTiny(u.bundle, trees) { // the last few files are not worth a round trip of their own
+		// The last few files are not worth a round trip of their own.
+		if trustMarks && slices.ContainsFunc(trees, isUnasked) && !isTiny(u.bundle, trees) {
 			if err := u.askMarks(ctx, trees); err != nil {
 				return err
 			}

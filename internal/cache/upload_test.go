@@ -100,8 +100,8 @@ func TestANearClientAsksForAllMarksAtOnceUnlessEachCostsARequest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			farm, node := rpctest.NewCluster(t, 1, 1), &loneNode{isGateway: c.gateway}
 			node.held, _ = checkout("")
-			farm.Serve(farm.Caches[0], trust.RoleCache, rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}},
-				func(s *grpc.Server) { wire.RegisterCacheServer(s, node) })
+			policy := rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}}
+			farm.Serve(farm.Caches[0], trust.RoleCache, policy, func(s *grpc.Server) { wire.RegisterCacheServer(s, node) })
 			client, err := NewClient(farm.Credential("ada", trust.RoleUser), farm.Caches, time.Minute)
 			if err != nil {
 				t.Fatal(err)

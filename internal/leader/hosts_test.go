@@ -109,7 +109,8 @@ func TestACellMovesFromANonVoterToAVoterOnlyWhileTheFarmIsIdle(t *testing.T) {
 	for builds, hosts := range map[int]string{0: "[a b c]", 1: "[a b]"} {
 		d := newDivided(t, builds)
 		d.ready, d.members.Schedulers = true, []cluster.Member{
-			{Name: "own"}, {Name: "a", State: cluster.NonVoting}, {Name: "b"}, {Name: "c"}, {Name: "d", State: cluster.NonVoting},
+			{Name: "own"}, {Name: "b"}, {Name: "c"},
+			{Name: "a", State: cluster.NonVoting}, {Name: "d", State: cluster.NonVoting},
 		}
 		d.run(20 * time.Second)
 		var had []string

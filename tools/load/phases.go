@@ -16,7 +16,8 @@ import (
 )
 
 // hopPhases divide the time from the end of one hop to the end of the next, less its duration. The messages are the
-// lease's way to the builder, and the result's way to the leader. Recording is the commit, and the answer's way to the owner.
+// lease's way to the builder, and the result's way to the leader. Recording is the commit, and the answer's way to the
+// owner.
 var hopPhases = [...]string{"evaluate", "queue", "stage", "run, beyond", "seal", "store", "messages", "record"}
 
 // phasesOf divides a hop, by the timeline of the build that started it. It is false if that has lost the timings.

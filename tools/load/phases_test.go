@@ -16,7 +16,8 @@ func TestAHopIsDividedIntoItsPhases(t *testing.T) {
 		{Name: []byte("link"), Wanted: 101, Leased: 103, Ended: 1136,
 			Timing: &wire.Timing{Stage: 3, Run: 1004, Seal: 5, Store: 6}},
 	}}
-	link := hop{Link: oracle.Link{Step: &plan.Step{Name: "link", Duration: time.Millisecond}}, proposed: time.UnixMicro(6128)}
+	link := hop{Link: oracle.Link{Step: &plan.Step{Name: "link", Duration: time.Millisecond}}}
+	link.proposed = time.UnixMicro(6128)
 	archive := hop{Link: oracle.Link{Step: &plan.Step{Name: "archive"}}}
 	phases, known := phasesOf(link, "archive", build)
 	if !known || fmt.Sprint(phases) != "[1µs 2µs 3µs 4µs 5µs 6µs 7µs 8µs]" {

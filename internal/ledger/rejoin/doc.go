@@ -63,6 +63,11 @@
 // nothing from a node that has one, and raises the alarm. It never gives up a ledger that has builds. It gives up one that has
 // none, and keeps it as a fork, if the other has a newer list of members, or the same list and a leader.
 //
+// # Commits that a follower sees
+//
+// Among three voters, a follower that hosts a cell applies an entry once its own disk and the leader's have it. It goes
+// by the word of the leader's present start alone, so it takes for committed only what that leader would.
+//
 // # Telling a client
 //
 // A leader answers once the fact is committed, and is on every scheduler or known to most witnesses. If most witnesses have been

@@ -5,8 +5,8 @@ package replica
 // sync has ended. That is only for the hosts of cells, where each step's dependents wait for the commit.
 // See journal/commits-at-the-host.md.
 //
-// Invariant: a follower takes for committed only what its leader would, on hearing from it at that moment. So it goes by
-// one start of one leader, in one term and under one list, and by nothing that either disk has yet to sync.
+// Invariant: a follower takes for committed only what its leader would, on hearing from it at that moment. So it goes
+// by one start of one leader, in one term and under one list, and by nothing that either disk has yet to sync.
 // Whatever a client is told still passes the leader's barrier.
 
 import (
@@ -35,7 +35,8 @@ type leadersWord struct {
 }
 
 func (c *pairing) makesMajority(p *group.Peer) bool {
-	return p.Votes && c.group.Votes() && c.group.Most(c.group.Members, func(other *group.Peer) bool { return other == p })
+	isThat := func(other *group.Peer) bool { return other == p }
+	return p.Votes && c.group.Votes() && c.group.Most(c.group.Members, isThat)
 }
 
 // spares reports whether a follower gets this leader's word, and so needs no news of a commit.

@@ -162,7 +162,8 @@ func (r *Replica) start() error {
 	r.catchUp = newCatchUp(r.base)
 	r.pairing = &pairing{base: r.base}
 	r.shield = &shield{
-		base: r.base, joining: r.joining, catchUp: r.catchUp, pairing: r.pairing, advance: r.advance, answered: map[uint64]bool{},
+		base: r.base, joining: r.joining, catchUp: r.catchUp, pairing: r.pairing,
+		advance: r.advance, answered: map[uint64]bool{},
 	}
 	r.status = status{caughtUp: raftnode.Never}
 	if err := errors.Join(checkpoint.RemoveSources(r.store.Disk), r.load()); err != nil {

@@ -132,9 +132,8 @@ func (s *shield) canWait(m *raftpb.Message, following []*raftpb.Message) bool {
 		return false
 	}
 	p := s.group.Find(to)
-	return !s.store.State.HostsCell(p.Name) || s.pairing.spares(p) || slices.ContainsFunc(following, func(m *raftpb.Message) bool {
-		return m.GetTo() == to && m.GetType() == raftpb.MsgApp
-	})
+	isAppend := func(m *raftpb.Message) bool { return m.GetTo() == to && m.GetType() == raftpb.MsgApp }
+	return !s.store.State.HostsCell(p.Name) || s.pairing.spares(p) || slices.ContainsFunc(following, isAppend)
 }
 
 // lightenProbe takes large entries out of a probe. Raft repeats it after every heartbeat, and
