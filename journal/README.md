@@ -18,6 +18,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Leaving out what git ignores](ignored-files.md) | The index spares git the tracked files, and it judges the rest after they are listed. |
 | [Git's answers for a translated project](git-answers.md) | A stand-in gives stored answers, or fails the step. An outline of the history lets git describe it. |
 | [The look for a keyed build's sources](keyed-builds.md) | It runs beside the scan, and asks one node about each blob. |
+| [One question for an upload's marks](one-question-for-an-upload.md) | A near client makes three round trips, and the scan goes depth first. The rest of its time is at the floor. |
 | [A key that starts a new build](building-again.md) | A row names the key's present build, and a random number keeps one command to one build. |
 | [Any target from one recipe](daily-work.md) | The client derives a recipe whose generator has a goal. All goals share their edges. |
 | [Tests that wait only for what they need](daily-tests.md) | The client goes in rounds. A test gets all that can be built, and a chosen one reports what it has looked for. |
@@ -105,6 +106,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
 | [One wait for the disk in a commit](one-wait-a-commit.md) | The watermark holds a copy of the batch, so both syncs overlap. |
 | [From a result to its dependent](recording-a-result.md) | The hop is seven messages and a commit. The leader no longer speaks to all builders at once, or takes one stall for a slow link. |
+| [A commit that the cell's host sees for itself](commits-at-the-host.md) | Among three voters, a hop has one round trip less. |
 | [Gathering a busy leader's facts](gathering-facts.md) | Half as many commits under load, and no sleep in a sync. |
 | [What memory costs a busy leader](leaders-memory.md) | Garbage in step with the farm, and timings that outlast load. |
 | [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |

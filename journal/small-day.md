@@ -62,3 +62,19 @@ Each had three alternating runs under one driver, on a machine of 32 cores. This
 [The last one](../docs/performance.md#one-machine) was at 69a198bd. In five of its six runs, the processors waited 580 to 1,100 s in all for the host, and in the calm one 16 s. The first Small Day of 0.9 ran 3,052 executions for 3,006 steps in its first build, and so has no figure. There was no time to repeat the series, nor for a Small Day with `--onlookers`.
 
 The calm run is within the range of 4fb7dbb1 or near it, though the fake tool now oversleeps less. So the changes since then show no gain on one machine. **An edit of a comment got worse**, from 0.15 s to 0.27 s in all three runs, and we have not found which change did that.
+
+## Why the tail, and an edit of a comment, are slower than in 0.9
+
+Both are the reading of a step's inputs into the kernel before it starts. In 0.9 a step read them itself, and that hid in the fake tool's sleep.
+
+**The tail is herds.** A Small Day with seed 90417 ran on 32 cores until the disk was full, so it has no figure. In the timelines of its first 72 builds, the slowest but the rebuild's own were heirs that ended together:
+
+| ms on the critical path | a build alone | in a herd of five to ten |
+| --- | --- | --- |
+| staging for packaging | 20 to 45 | 100 to 225 |
+| storing the link before it | 20 to 60 | 60 to 116 |
+| recording, for each step | 3 to 21 | 3 to 15 |
+
+Those packaging steps ran on two of the four builders. We did not run 0.9 beside it, so that the reading is the difference rests on the code.
+
+**The edit of a comment** is the second configure of `load main`, and the first whose lease has a read set. With 18,000 files it staged in 59 ms, and the third in 9 ms on the same builder. By the code, the builder reads the whole set ahead, though its last run has just read it. So that is paid once, and by whichever edit comes first.
