@@ -14,7 +14,7 @@ The upload followed the cache nodes' load, second by second. These are spells of
 | 69 to 71% | 1.5 to 2.8 | 0.27 to 0.52 |
 | 76 to 81% | 2.2 to 3.0 | 0.48 to 0.88 |
 
-A question about hundreds of blobs needs nearly every node's answer. So a round trip took as long as the busiest nodes did, which is 40 to 150 ms, and only their number is the client's to change.
+A question about hundreds of blobs needs nearly every node's answer. So a round trip took as long as the busiest nodes did, which by division is 40 to 150 ms. Only their number is the client's to change.
 
 ## Options
 
@@ -60,6 +60,6 @@ Timers in a scratch build, on 8 cores with no delay, in ms. They are medians of 
 | the upload, and the look for the user's own keys | 20 | |
 | closing the connections, and the exit | 11 | |
 
-In the scan, SHA-256 is 30% of the CPU and the kernel half, with nothing else above 3%. The 27 handshakes run beside it.
+In the scan, SHA-256 is 30% of the CPU and the kernel half. No other function has 3%. The 27 handshakes run beside it.
 
 **A wrong guess: that a result waits for the last events.** They travel while the end is confirmed. With a round trip of 20 ms, five builds of one step waited 391 to 397 ms, and five with `--events` 392 to 403. So nothing was changed there. An owner that stalls can still hold a result up for a second.

@@ -75,6 +75,6 @@ Both are the reading of a step's inputs into the kernel before it starts. In 0.9
 | storing the link before it | 20 to 60 | 60 to 116 |
 | recording, for each step | 3 to 21 | 3 to 15 |
 
-Those packaging steps ran on two of the four builders. We did not run 0.9 beside it, so that the reading is the difference rests on the code.
+Two of the last builds also waited 79 and 145 ms for a record, which we did not trace. Those packaging steps ran on two of the four builders. We did not run 0.9 beside it, so that the reading is the difference rests on the code.
 
 **The edit of a comment** is the second configure of `load main`, and the first whose lease has a read set. With 18,000 files it staged in 59 ms, and the third in 9 ms on the same builder. By the code, the builder reads the whole set ahead, though its last run has just read it. So that is paid once, and by whichever edit comes first.
