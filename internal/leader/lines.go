@@ -79,7 +79,7 @@ func (l *Leader) measureWaits(e *Evaluator, elapsed time.Duration) {
 			b.approached = true
 			l.gate.NoteApproach(l.now - b.since)
 		}
-		if b.waited >= admission.Overdue {
+		if b.waited >= l.gate.Patience() {
 			e.line.Overdue[b.class()]++
 		}
 	}

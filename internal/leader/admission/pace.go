@@ -114,6 +114,15 @@ func (g *Gate) Pass(elapsed, wait time.Duration) {
 	}
 }
 
+// Patience returns the wait in line from which a build is overdue. During an overload it is down to half of the usual,
+// if builds reach the line so soon that it may run dry.
+func (g *Gate) Patience() time.Duration {
+	if !g.pace.holds(wire.Normal) {
+		return Overdue
+	}
+	return min(max(g.pace.approach/4, Overdue/2), Overdue)
+}
+
 // IsPacing reports whether builds have lately been refused for the schedulers' sake.
 func (g *Gate) IsPacing() bool { return g.pace.holds(wire.Batch) }
 

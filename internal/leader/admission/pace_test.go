@@ -24,7 +24,7 @@ func (m *model) play(ticks int, offers func(at int) int) (o outcome) {
 	for end := m.at + ticks; m.at < end; m.at++ {
 		line := admission.Line{Overdue: map[admission.Class]int{}}
 		for _, ready := range m.ready {
-			if time.Duration(m.at-ready)*tick >= admission.Overdue {
+			if time.Duration(m.at-ready)*tick >= m.Patience() {
 				line.Overdue[admission.Class{User: fmt.Sprint(ready)}]++
 			}
 		}
