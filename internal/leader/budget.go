@@ -43,6 +43,9 @@ func (b *budget) spend(name string, now time.Duration) bool {
 	if name != b.loser && now < b.until {
 		return false
 	}
+	if name == b.loser && now < b.until+moveSpacing { // one that goes on losing work leaves others a turn
+		return true
+	}
 	if b.loser, b.until = name, now+moveSpacing; b.isOverloaded(now) {
 		b.until = now + overloadPatience
 	}

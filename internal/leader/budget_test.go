@@ -26,3 +26,12 @@ func TestAnOverloadExplainsOnlyTroubleThatCameLater(t *testing.T) {
 		t.Errorf("%+v", b)
 	}
 }
+
+func TestASchedulerWhoseBuildsFindNoRoomDoesNotKeepTheBudget(t *testing.T) {
+	var b budget
+	for now := time.Duration(0); b.spend("a", now) && !b.spend("b", now); now += TickInterval {
+		if now > moveSpacing {
+			t.Fatal("the other has had no turn")
+		}
+	}
+}

@@ -28,6 +28,8 @@ type divided struct {
 	ready     bool   // the cells have their builders
 	behind    uint64 // by which all fall further behind in each tick's two facts
 	lag       uint64
+	moreFacts int           // in each tick
+	cellWait  time.Duration // of the evaluator
 }
 
 func newDivided(t *testing.T, builds int) *divided {
@@ -39,7 +41,7 @@ func newDivided(t *testing.T, builds int) *divided {
 	}
 	statetest.Apply(t, d.ledger, 1, facts...)
 	d.Leader = leader.New(leader.Config{
-		Name: "own", Term: 1, Ledger: d.ledger, StepsBytes: 1 << 30,
+		Name: "own", Term: 1, Ledger: d.ledger, StepsBytes: 1 << 30, BusyFacts: 100,
 		Caches:   leader.NewCacheWatch(func() cluster.Members { return d.members }, func() {}),
 		Hosts:    func() []string { return []string{"a", "b", "c"} },
 		IsSilent: func(name string) bool { return name == "c" && !d.pulses },
@@ -57,11 +59,14 @@ func newDivided(t *testing.T, builds int) *divided {
 func (d *divided) run(duration time.Duration) {
 	for range duration / leader.TickInterval {
 		d.Propose(&wire.Fact{}, &wire.Fact{})
+		for range d.moreFacts {
+			d.Propose(&wire.Fact{})
+		}
 		facts := d.proposed
 		d.proposed, d.lag = nil, d.lag+d.behind
 		d.Applied(statetest.Apply(d.t, d.ledger, 1, facts...))
 		applied := d.ledger.Position().Facts - d.lag
-		load := shard.Load{Applied: applied, Memory: d.memory}
+		load := shard.Load{Applied: applied, Memory: d.memory, CellWait: d.cellWait}
 		d.Report(d.evaluator, unreadStream[*shard.Orders]{}, &shard.Report{Load: load})
 		for _, appointment := range d.begun {
 			summary := &message.Summary{Applied: applied, Peers: 1, Unheard: d.unheard, Ready: d.ready}
@@ -119,6 +124,21 @@ func TestACellMovesFromANonVoterToAVoterOnlyWhileTheFarmIsIdle(t *testing.T) {
 		}
 		if fmt.Sprint(had) != hosts {
 			t.Errorf("under %d builds, the cells were on %v", builds, had)
+		}
+	}
+}
+
+func TestCellsThatLiveStayThroughSecondsOfTroubleInAnOverload(t *testing.T) {
+	for cellWait, replaced := range map[time.Duration]bool{0: true, time.Second: false} {
+		d := newDivided(t, manyBuilds)
+		d.moreFacts, d.cellWait = 20, cellWait
+		d.run(4 * time.Second)
+		d.unheard = []string{"c"}
+		if d.run(9 * time.Second); d.hasReplaced() != replaced {
+			t.Errorf("with a wait of %v, two cells have had %d epochs", cellWait, len(d.begun))
+		}
+		if d.run(3 * time.Second); !replaced && len(d.begun) != 3 {
+			t.Errorf("after 12 s, two cells have had %d epochs, where one should have moved", len(d.begun))
 		}
 	}
 }
