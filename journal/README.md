@@ -38,9 +38,10 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The parts of the dispatcher](dispatcher-parts.md) | Seven layered types in one package, each of which knows only those below it. |
 | [Owners beside the shards](owners.md) | Wants, events and timings go past the leader, and cells push what has changed. A Day's added p99 fell from 1.6 s to 0.4. |
 | [The ledger's loop: decoding ahead](decoding-ahead.md) | Entries are decoded and looked up while the disks sync them. A step takes the leader's loop about 11 µs. |
-| [When builds leave an evaluator](moving-builds.md) | Death takes all of them. From one that lives, they go only as fast as another has time. |
+| [When builds leave an evaluator](moving-builds.md) | Death takes all of them. From one that lives, they go only as fast as another has room, and an overload moves none. |
 | [One line at each evaluator](the-line.md) | Large builds wait before they cost anything, in order of age. Turns by user made each ten times as dear. |
-| [More builds than the schedulers can carry](overload.md) | A window of unfinished builds keeps them at full speed, but accepted builds still wait too long. |
+| [More builds than the schedulers can carry](overload.md) | A window of unfinished builds was enough for short runs, and collapsed in a long one. It is gone. |
+| [Admitting builds by the line](admission.md) | The leader refuses while the chosen evaluator's line is overdue, and then paces by the rate at which it drains. |
 | [Late copies of a request](late-copies.md) | The leader turns away a copy that a later one has overtaken. |
 | [A leader whose disk is slow](slow-disks.md) | It hands over after five seconds of slow syncs, if another scheduler's disk is five times as quick. |
 | [Cells: the seams](cells.md) | The leader, the owner of builds and a cell exchange only messages, each of which waits for the ledger. |

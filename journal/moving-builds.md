@@ -22,11 +22,24 @@ In the first two pairs the three voters shared one core. In the others the two h
 
 **What that shows.** The large moves are gone. It shows no gain in what is carried. At this size an evaluator holds under 100 builds, and a run's outcome depends most on how many were admitted. The large farm was not run again, and these runs were not repeated once builds could move twice.
 
+## One budget
+
+Slow hosts still lost their cells in those runs, stalled builds still moved one by one, and the leader and the hosts took builds once few facts were recorded.
+
+| change | why |
+| --- | --- |
+| Once the chosen evaluator's line is overdue under a busy leader, the cluster counts as overloaded for 10 s. Trouble that begins in that time moves nothing until it has lasted 10 s. Missing pulses and a closed stream act as fast as before. | No scheduler has room then. A crippled host also makes lines overdue, but its trouble comes first, so it is replaced as before. |
+| One living scheduler loses work at a time: each second, or each 10 s in an overload. | Both hosts were once blamed at one instant. A longer spacing in calm times would break the 5 s of a faulty link, whose other end may be blamed first. |
+| A build that waits for a processor or for memory stays, and a late evaluator only costs one point more. | It now waits in the line, where it costs nothing. |
+| The leader stays busy while a line is overdue. | A slow overload ended that state, and sent builds to the hosts. |
+| Builds leave a crippled follower in every turn of the leader's loop, one for each processor of the taker. One on probation takes them too. | In ticks, [hundreds took up to 15 s](bugs/builds-leave-a-crippled-follower-slowly.md). |
+
+These were tested by counts, and measured only [together with admission](admission.md#on-real-schedulers).
+
 **What is left.**
 
-- A host that is itself short of processors still loses its cells, as silent or lagging. Those were all the replacements above. The kernel's round trip could tell that from a slow link.
-- Once slow evaluators bring the facts under 2,000 a second, the leader no longer counts as busy. It and the hosts then take builds, and admission counts their room. In pair 3, cells were replaced soon after. Sparing them for longer would also take away their help at the end.
+- A host that is so short of processors that its pulses pause for 0.7 s loses its cells.
+- In an overload, a link that is faulty but carries pulses can add 10 s.
 - While a host is barred, an evaluator gets its cells and stops taking builds, which loads the remaining one.
-- The builds of a dead evaluator still go to full ones if all are full.
-- In each tick of 0.1 s, a scheduler takes at most one build for every two of its processors from one that lives. So two schedulers with two processors take 20 a second, and two with eight take 80. Hundreds of builds on a crippled follower can thus lose more than the 5 s that a faulty link may add. This is from reading the code.
-- A scheduler that is on probation, or has half of its memory in use, takes none of them.
+- The builds of a dead evaluator still go to full ones if all are full, where they wait in line.
+- A scheduler that has half of its memory in use, or an overdue line, takes no builds from one that lives.

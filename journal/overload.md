@@ -1,5 +1,7 @@
 # More builds than the schedulers can carry
 
+[Admission by the line](admission.md) has replaced this window.
+
 **Outcome.** When work has waited 0.5 s inside busy schedulers for over 2 s, admission keeps to a window of unfinished builds. An overloaded follower keeps its builds. That was enough in short runs. But [five minutes at full size](#five-minutes-at-full-size) still took the schedulers to two thirds of their speed, and they did not recover in time.
 
 ## The problem

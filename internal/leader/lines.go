@@ -17,13 +17,16 @@ const (
 	leastWait = 2 * TickInterval
 	// longestTick leaves out a pause of the leader, after which all its news is old.
 	longestTick = 5 * TickInterval
+	// lineLingers is how long an evaluator counts as full after a build was in its line.
+	lineLingers = time.Second
 )
 
 type line struct {
 	admission.Line
-	builds int             // that have stood in it for leastWait
-	wait   time.Duration   // the longest of those
-	delays []time.Duration // the last delayTicks of them
+	builds  int             // that have stood in it for leastWait
+	wait    time.Duration   // the longest of those
+	lingers time.Duration   // until when, on the leader's clock of ticks
+	delays  []time.Duration // the last delayTicks of them
 }
 
 // isInLine reports whether a build waits for the schedulers, and not for builders or the cache.
@@ -31,10 +34,16 @@ func (b *Build) isInLine() bool {
 	return b.Status.Activity == shard.AwaitingProcessor || b.Status.Activity == shard.AwaitingMemory
 }
 
-// isAtWork reports whether a build uses its evaluator, or waits for another's work there.
-func (b *Build) isAtWork() bool {
-	activity := b.Status.Activity
-	return activity == shard.Evaluating || activity == shard.ReadingCache || activity == shard.WritingCache
+// isHeldUp reports whether a build is in line, or is slow since others are. One that seems to read from the cache
+// mostly waits for another's page, and on a full evaluator all may do that at once.
+func (b *Build) isHeldUp(sinceLine time.Duration) bool {
+	switch b.Status.Activity {
+	case shard.Evaluating:
+		return sinceLine == 0
+	case shard.ReadingCache, shard.WritingCache, shard.CheckingCache:
+		return sinceLine < lineLingers
+	}
+	return b.isInLine()
 }
 
 func (l *Leader) measureLines() {
@@ -62,13 +71,15 @@ func (l *Leader) measureLines() {
 	}
 }
 
-// measureWaits counts the builds at work too while any is in line, since all of them are slow then.
 func (l *Leader) measureWaits(e *Evaluator, elapsed time.Duration) {
 	builds := e.sorted()
-	full := slices.ContainsFunc(builds, (*Build).isInLine)
+	if slices.ContainsFunc(builds, (*Build).isInLine) {
+		e.line.lingers = l.now + lineLingers
+	}
+	sinceLine := l.now + lineLingers - e.line.lingers
 	e.line.builds, e.line.wait, e.line.Overdue = 0, 0, map[admission.Class]int{}
 	for _, b := range builds {
-		if !b.isInLine() && (!full || !b.isAtWork()) {
+		if !b.isHeldUp(sinceLine) {
 			b.waited = max(min(b.waited, admission.Overdue)-elapsed, 0) // one that gets only short turns is as good as in line
 			continue
 		}

@@ -132,3 +132,19 @@ func TestBuildsAtWorkCountOnlyWhileAnotherIsInLine(t *testing.T) {
 		}
 	}
 }
+
+func TestALineStaysOverdueWhileAllItsBuildsWaitForOnePage(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	first := h.connect("first")
+	waiting := first.lineUp("a")
+	h.wait(admission.Overdue)
+	for _, b := range waiting {
+		first.tell(b, shard.Update{Status: shard.Status{Activity: shard.ReadingCache}})
+	}
+	if h.wait(500 * time.Millisecond); h.submit("soon") != nil {
+		t.Error("a build was accepted behind an overdue line")
+	}
+	if h.wait(time.Second); h.submit("later") == nil {
+		t.Error("a build was refused though only the cache is slow")
+	}
+}

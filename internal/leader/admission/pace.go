@@ -10,7 +10,7 @@ import (
 // Past their capacity, builds wait in a line at their evaluator. While that is overdue, nothing is let in. But a build
 // reaches the line only once it is configured, which takes seconds, so that rule alone would let in another flood each
 // time. After it has refused a build, others therefore enter at about the rate at which the line drains.
-// See journal/overload.md.
+// See journal/admission.md.
 const (
 	// Overdue is the wait in line from which a build counts against new ones. A rebuild alone causes less.
 	Overdue = 2 * time.Second
@@ -23,11 +23,11 @@ const (
 
 	// rateMemory is how much of the time with a line the rate is measured over.
 	rateMemory = 10 * time.Second
-	// The pace would bring the wait in line to aimedWait within steering. That outlasts a configure step.
-	aimedWait, steering = 500 * time.Millisecond, 12 * time.Second
-	// Without a line the pace rises ever faster. It has doubled after so many times what builds take to reach the line.
-	doubling                          = 3
-	shortestApproach, longestApproach = time.Second, 10 * time.Second
+	// The pace changes in units of the time that builds take to reach the line, or it would swing. In steering such
+	// units it would bring the wait there to aimedWait. Without a line it rises ever faster, and doubles in doubling.
+	steering, doubling                = 1.5, 3
+	aimedWait                         = 500 * time.Millisecond
+	shortestApproach, longestApproach = 1500 * time.Millisecond, 10 * time.Second
 	// A build inherits the work of the refused ones before it. So below leastRate, in builds a second,
 	// fewer builds are hardly less work. Those that come together share theirs, so leastBurst may.
 	leastRate, leastBurst = 2, 16
@@ -74,8 +74,8 @@ type pace struct {
 // rate returns builds a second.
 func (p *pace) rate() float64 {
 	const leastStood = 0.1
-	dry := p.dry.Seconds() / (doubling * max(p.approach, shortestApproach)).Seconds()
-	steer := 1 + (aimedWait-p.wait).Seconds()/steering.Seconds()
+	unit := max(p.approach, shortestApproach).Seconds()
+	steer, dry := 1+(aimedWait-p.wait).Seconds()/(steering*unit), p.dry.Seconds()/(doubling*unit)
 	return max(steer*p.ended/max(p.stood, leastStood), leastRate) * (1 + dry*dry*dry)
 }
 

@@ -122,3 +122,4 @@
 | [Slowness was answered by moves that fed an overload](../moves-feed-the-collapse.md) | Only death takes many builds at once. |
 | [A failed rerun has no event until its build ends](../failed-rerun-has-no-event.md) | open |
 | [Checks stayed on a crippled follower](../checks-stay-on-a-crippled-follower.md) | Checks and builds that have moved before leave too, after the others. |
+| [Hundreds of builds left a crippled follower too slowly](../builds-leave-a-crippled-follower-slowly.md) | They leave as fast as another starts them. |

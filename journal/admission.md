@@ -1,0 +1,45 @@
+# Admitting builds by the line
+
+**The problem.** [The window of unfinished builds](overload.md) heard of trouble last, went by the evaluator that was best off, and began at the number already let in. Five minutes at twice the capacity [collapsed](bugs/overload-collapses.md).
+
+**Outcome.** OUTCOME
+
+## The design
+
+| part | rule | why |
+| --- | --- | --- |
+| measure | The leader adds up, on its stopwatch, the time for which each build waits for its evaluator. | Each build's status says that already, also from 0.10 and just after an election. So it can leave out lower priorities and another user's flood. Counters at the evaluator could not. |
+| guard | Refuse while four builds at the chosen evaluator have waited 2 s, or all its work has waited 0.5 s for 2 s in cells or the ledger. | A lone rebuild caused less, even on one processor. |
+| pace | After a refusal, let builds in at the rate at which they ended while there was a line. | A build reaches the line only once it is configured. The guard alone lets in a flood each time. |
+
+Nothing is limited before the guard has refused a build, so a storm that comes at once gets in whole.
+
+## The pace, in a model
+
+One server, four times its capacity, and 8 s from acceptance to the line. The figures leave out the first minute.
+
+| pace | carried ÷ capacity | longest wait, s |
+| --- | --- | --- |
+| 1.25 × ends ÷ the share of time with a line, and a guard at 1.5 s | 0.67 | 4.3 |
+| the same with 1.0, and a guard at 2 s | 1.00 | 1.7 |
+| that, but it lapses 30 s after the guard's last refusal | 0.90 | 32 |
+| ends counted only while there is a line, steered to a wait of 0.5 s; a guard at 1.5 s | 0.68 | 2.1 |
+| **the same, with a guard at 2 s** | 1.00 | 2.1 |
+| that, but it lapses once the line has been empty for 10 s | 0.94 | 32 |
+
+Each refusal by the guard leaves a hole as long as the way to the line. So the pace must keep clear of the guard, and must last while it refuses. The second row did as well, but it doubles its rate within 7 s of an empty line, and swung with any steering.
+The chosen one rises with the cube of that time, scaled by the measured way to the line. With a way of 0.8 s, every row that did not lapse carried over 0.9.
+
+In the first minute the model's longest wait is 12 s at twice the capacity, and 32 s at four times. Nothing tells those builds from a storm until the first reaches the line.
+
+## What the model missed
+
+- **A refused commit's work comes anyway.** One commit in 50 rebuilds everything, and the next accepted build inherits that. Work is shed only where 50 commits in a row are refused. So the guard does most of the shedding, and the pace has a floor of two builds a second.
+- **Most waiting is not in line.** On a full evaluator most builds were computing, or waiting for another's page. By the line alone, the first refusal came 22 s into an overload, at 98 builds in flight. Builds at work now count too while any is in line. With that and the evaluator's new line, it came after about 14 s and at 62 to 72 builds. Neither was measured alone.
+- **Preferring an evaluator that is not overdue made it worse.** The last such one got the whole overload for 2 s. In the simulator up to 48 builds were unfinished. With an overdue line as only one more point of cost, up to 15 were, and 0.9 as many ended.
+- **Builds moved with no fault.** A wait for a processor counted towards a stall at the cache. That repeated up to three evaluations of 360 in the simulator, and now none.
+- **Counting the refused builds ahead** went through all 4,096 tickets for each submission, which made the model take minutes. It stops at 64.
+
+## On real schedulers
+
+RUNS
