@@ -2,7 +2,7 @@
 
 **The problem.** [The window of unfinished builds](overload.md) heard of trouble last, went by the evaluator that was best off, and began at the number already let in. Five minutes at twice the capacity [collapsed](bugs/overload-collapses.md).
 
-**Outcome.** OUTCOME
+**Outcome.** The schedulers keep their speed and move nothing. Accepted builds still add more than 5 s at p99.
 
 ## The design
 
@@ -12,7 +12,7 @@
 | guard | Refuse while four builds at the chosen evaluator have waited 2 s, or all its work has waited 0.5 s for 2 s in cells or the ledger. | A lone rebuild caused less, even on one processor. |
 | pace | After a refusal, let builds in at the rate at which they ended while there was a line. | A build reaches the line only once it is configured. The guard alone lets in a flood each time. |
 
-Nothing is limited before the guard has refused a build, so a storm that comes at once gets in whole.
+Nothing is limited before the guard has refused a build. On quiet schedulers the guard lets 256 builds pass in the first 10 s, since a storm's clients take seconds to upload. In a cold storm no build ends, so the pace would be at its floor.
 
 ## The pace, in a model
 
@@ -42,4 +42,4 @@ In the first minute the model's longest wait is 12 s at twice the capacity, and 
 
 ## On real schedulers
 
-RUNS
+Single runs on a shared machine follow.

@@ -66,13 +66,13 @@ func (l *Leader) measureLines() {
 	} else {
 		l.gate.Pass(elapsed, 0)
 	}
-	if l.IsBusy() && l.gate.IsOverdue(next.Line, admission.Class{}) {
+	if l.IsBusy() && (l.workload.backedUp || l.gate.IsOverdue(next.Line, admission.Class{})) {
 		l.budget.noteOverload(l.now)
 	}
 }
 
 func (l *Leader) measureWaits(e *Evaluator, elapsed time.Duration) {
-	builds := e.sorted()
+	builds, patience := e.sorted(), l.gate.Patience()
 	if slices.ContainsFunc(builds, (*Build).isInLine) {
 		e.line.lingers = l.now + lineLingers
 	}
@@ -80,7 +80,7 @@ func (l *Leader) measureWaits(e *Evaluator, elapsed time.Duration) {
 	e.line.builds, e.line.wait, e.line.Overdue = 0, 0, map[admission.Class]int{}
 	for _, b := range builds {
 		if !b.isHeldUp(sinceLine) {
-			b.waited = max(min(b.waited, admission.Overdue)-elapsed, 0) // one that gets only short turns is as good as in line
+			b.waited = max(min(b.waited, patience)-elapsed, 0) // one that gets only short turns is as good as in line
 			continue
 		}
 		if b.waited += elapsed; b.waited < leastWait {
@@ -90,7 +90,7 @@ func (l *Leader) measureWaits(e *Evaluator, elapsed time.Duration) {
 			b.approached = true
 			l.gate.NoteApproach(l.now - b.since)
 		}
-		if b.waited >= l.gate.Patience() {
+		if b.waited >= patience {
 			e.line.Overdue[b.class()]++
 		}
 	}

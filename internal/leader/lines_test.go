@@ -13,6 +13,17 @@ import (
 
 var inLine = shard.Status{Activity: shard.AwaitingProcessor, Stalled: true}
 
+// inUse returns a term whose one evaluator has long had enough builds at rest not to be quiet.
+func inUse(t *testing.T) (*term, *peer) {
+	h := newTerm(t, statetest.New(t))
+	first := h.connect("first")
+	for i := range 17 {
+		first.tell(h.submit(fmt.Sprint("old", i)), shard.Update{Status: atRest})
+	}
+	h.wait(10 * time.Second)
+	return h, first
+}
+
 // lineUp submits builds, which go to a peer and wait in its line.
 func (p *peer) lineUp(name string) (builds []*leader.Build) {
 	for i := range 5 {
@@ -23,8 +34,7 @@ func (p *peer) lineUp(name string) (builds []*leader.Build) {
 }
 
 func TestABuildIsJudgedByTheLineOfTheEvaluatorThatWouldGetIt(t *testing.T) {
-	h := newTerm(t, statetest.New(t))
-	first := h.connect("first")
+	h, first := inUse(t)
 	waiting := first.lineUp("a")
 	h.wait(admission.Overdue - leader.TickInterval)
 	first.tell(h.submit("early"), shard.Update{Status: atRest})
@@ -33,22 +43,23 @@ func TestABuildIsJudgedByTheLineOfTheEvaluatorThatWouldGetIt(t *testing.T) {
 	}
 	second := h.connect("second")
 	second.lineUp("b")
-	for i := range 2 { // until it has more builds than the first
+	for i := range 2 { // though it has more to start than the first
 		h.expectAt(h.submit(fmt.Sprint(i)), "second")
 	}
 	if h.wait(admission.Overdue); h.submit("later") != nil {
 		t.Fatal("a build was accepted behind two overdue lines")
 	}
-	first.tell(waiting[0], shard.Update{Status: atRest})
-	first.tell(waiting[1], shard.Update{Status: atRest})
+	for _, b := range waiting {
+		first.tell(b, shard.Update{Status: atRest})
+	}
 	h.wait(leader.TickInterval)
 	h.expectAt(h.submit("last"), "first")
 }
 
 func TestALineIsMeasuredThoughTheLeaderDropsTicks(t *testing.T) {
-	h := newTerm(t, statetest.New(t))
-	h.connect("first").lineUp("a")
-	for range 5 {
+	h, first := inUse(t)
+	first.lineUp("a")
+	for range 8 {
 		h.elapsed += 3 * leader.TickInterval
 		h.wait(leader.TickInterval)
 	}
@@ -58,9 +69,9 @@ func TestALineIsMeasuredThoughTheLeaderDropsTicks(t *testing.T) {
 }
 
 func TestANewLeaderRefusesByTheLinesThatItFinds(t *testing.T) {
-	old := newTerm(t, statetest.New(t))
+	old, oldFirst := inUse(t)
 	var holding []shard.Handle
-	waiting := old.connect("first").lineUp("a")
+	waiting := oldFirst.lineUp("a")
 	for _, b := range waiting {
 		holding = append(holding, b.Record.GetAcceptedIndex())
 	}
@@ -105,16 +116,15 @@ func TestHundredsOfBuildsLeaveACrippledFollowerAsFastAsAnotherStartsThem(t *test
 
 func TestInAnOverloadOnlyDeathOrALongStandstillTakesBuilds(t *testing.T) {
 	for pulses, keeps := range map[bool]time.Duration{true: 9 * time.Second, false: 500 * time.Millisecond} {
-		h := newTerm(t, statetest.New(t))
+		h, first := inUse(t)
 		h.pulses = true
-		first := h.connect("first")
 		waiting := first.lineUp("a")
-		h.rush(3*time.Second, func() {})
-		h.pulses, h.peers = pulses, nil
-		if h.rush(keeps, func() {}); first.hungUp {
+		h.rush(4*time.Second, func() {})
+		h.pulses, h.peers = pulses, []*peer{h.connect("second")}
+		if h.rush(keeps, func() {}); waiting[4].Evaluator() != "first" {
 			t.Fatalf("with pulses %v, it has lost its builds within %v", pulses, keeps)
 		}
-		if h.rush(keeps/5+500*time.Millisecond, func() {}); !first.hungUp || waiting[0].Evaluator() != "" {
+		if h.rush(keeps/5+500*time.Millisecond, func() {}); waiting[4].Evaluator() == "first" {
 			t.Errorf("with pulses %v, it still has its builds", pulses)
 		}
 	}
@@ -122,8 +132,7 @@ func TestInAnOverloadOnlyDeathOrALongStandstillTakesBuilds(t *testing.T) {
 
 func TestBuildsAtWorkCountOnlyWhileAnotherIsInLine(t *testing.T) {
 	for activity, refused := range map[shard.Activity]bool{shard.AwaitingProcessor: true, shard.Evaluating: false} {
-		h := newTerm(t, statetest.New(t))
-		first := h.connect("first")
+		h, first := inUse(t)
 		for i, b := range first.lineUp("a") {
 			first.tell(b, shard.Update{Status: shard.Status{Activity: []shard.Activity{activity, shard.Evaluating}[min(i, 1)]}})
 		}
@@ -134,8 +143,7 @@ func TestBuildsAtWorkCountOnlyWhileAnotherIsInLine(t *testing.T) {
 }
 
 func TestALineStaysOverdueWhileAllItsBuildsWaitForOnePage(t *testing.T) {
-	h := newTerm(t, statetest.New(t))
-	first := h.connect("first")
+	h, first := inUse(t)
 	waiting := first.lineUp("a")
 	h.wait(admission.Overdue)
 	for _, b := range waiting {

@@ -13,13 +13,17 @@ import (
 // See journal/admission.md.
 const (
 	// Overdue is the wait in line from which a build counts against new ones. A rebuild alone causes less.
-	Overdue = 2 * time.Second
+	Overdue = 3 * time.Second
+	// Once builds are refused, that wait is shorter. It is least if builds reach the line so soon that it may run dry.
+	leastPatience, mostPatience = time.Second, 2 * time.Second
 	// fewOverdue builds may only be large, and small ones pass those.
 	fewOverdue = 3
 	// maxDelay is the standing wait behind the line that refuses builds. A build has about ten such waits in a row.
 	maxDelay = 500 * time.Millisecond
-	// fewUnfinished builds are not the cause of such a wait.
+	// fewUnfinished builds are not the cause of such a wait. With under one end a second, too, the farm is quiet.
 	fewUnfinished = 16
+	// A storm on a quiet farm is mostly one commit, and gets in whole. Its clients take seconds to upload.
+	stormBuilds, stormLasts = 256, 10 * time.Second
 
 	// rateMemory is how much of the time with a line the rate is measured over.
 	rateMemory = 10 * time.Second
@@ -59,15 +63,18 @@ func (g *Gate) IsOverdue(line Line, own Class) bool {
 			ahead += builds
 		}
 	}
-	return ahead > fewOverdue || line.Delay >= maxDelay && g.total > fewUnfinished
+	storm := g.pace.storm > 0 && g.total < stormBuilds
+	return ahead > fewOverdue && !storm || line.Delay >= maxDelay && g.total > fewUnfinished
 }
 
 // A pace is a bucket of places, which fills at the measured rate.
 type pace struct {
 	ended, stood float64       // builds and seconds, while there was a line. Both fade with rateMemory
+	carried      float64       // builds a second, also without a line
 	wait, dry    time.Duration // in the line, or since there last was one; one of them is 0
 	approach     time.Duration // from a build's acceptance to the line, among the shortest of late
 	places       float64
+	storm        time.Duration                               // that is left of stormLasts
 	lasts        [wire.Urgent - wire.Batch + 1]time.Duration // for each priority; at first it holds for none
 }
 
@@ -76,13 +83,13 @@ func (p *pace) rate() float64 {
 	const leastStood = 0.1
 	unit := max(p.approach, shortestApproach).Seconds()
 	steer, dry := 1+(aimedWait-p.wait).Seconds()/(steering*unit), p.dry.Seconds()/(doubling*unit)
-	return max(steer*p.ended/max(p.stood, leastStood), leastRate) * (1 + dry*dry*dry)
+	return max(steer*max(p.ended/max(p.stood, leastStood), p.carried), leastRate) * (1 + dry*dry*dry)
 }
 
 func (p *pace) burst() float64 { return max(p.rate()*burstLength.Seconds(), leastBurst) }
 
 func (p *pace) noteEnded() {
-	if p.wait > 0 {
+	if p.carried += 1 / rateMemory.Seconds(); p.wait > 0 {
 		p.ended++
 	}
 }
@@ -103,10 +110,12 @@ func (g *Gate) NoteApproach(took time.Duration) {
 
 // Pass lets time pass. It is told the wait in the line of the evaluator that would get the next build, or 0.
 func (g *Gate) Pass(elapsed, wait time.Duration) {
-	p := &g.pace
-	if p.wait, p.dry = wait, p.dry+elapsed; wait > 0 {
-		kept := math.Exp(-elapsed.Seconds() / rateMemory.Seconds())
+	p, kept := &g.pace, math.Exp(-elapsed.Seconds()/rateMemory.Seconds())
+	if p.wait, p.dry, p.carried = wait, p.dry+elapsed, p.carried*kept; wait > 0 {
 		p.ended, p.stood, p.dry = p.ended*kept, p.stood*kept+elapsed.Seconds(), 0
+	}
+	if p.storm = max(p.storm-elapsed, 0); g.total <= fewUnfinished && p.carried < 1 && !g.IsPacing() {
+		p.storm = stormLasts
 	}
 	p.places = min(p.places+p.rate()*elapsed.Seconds(), p.burst())
 	for i := range p.lasts {
@@ -114,13 +123,12 @@ func (g *Gate) Pass(elapsed, wait time.Duration) {
 	}
 }
 
-// Patience returns the wait in line from which a build is overdue. During an overload it is down to half of the usual,
-// if builds reach the line so soon that it may run dry.
+// Patience returns the wait in line from which a build is overdue.
 func (g *Gate) Patience() time.Duration {
 	if !g.pace.holds(wire.Normal) {
 		return Overdue
 	}
-	return min(max(g.pace.approach/4, Overdue/2), Overdue)
+	return min(max(g.pace.approach/4, leastPatience), mostPatience)
 }
 
 // IsPacing reports whether builds have lately been refused for the schedulers' sake.
@@ -149,7 +157,7 @@ func (p *pace) lacksPlace(priority wire.Priority, ahead int, floods bool) bool {
 
 func (p *pace) take() { p.places = max(p.places-1, 0) }
 
-// timeFor returns how long so many places take to come.
+// timeFor returns how long so many places take to come, or less, since the rate may soon be much higher.
 func (p *pace) timeFor(places int) time.Duration {
-	return time.Duration(float64(places) / p.rate() * float64(time.Second))
+	return min(time.Duration(float64(places)/p.rate()*float64(time.Second)), Overdue)
 }

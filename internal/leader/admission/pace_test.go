@@ -74,8 +74,9 @@ func TestNothingIsRefusedBelowTheCapacityThoughBuildsComeInBursts(t *testing.T) 
 	if o := m.play(3000, func(at int) int { return 14 * max(1-at%15, 0) }); o.refused > 0 {
 		t.Errorf("at 14 builds in each 15 ticks: %+v", o)
 	}
-	if o := m.play(3000, func(at int) int { return 200 * max(1-at%1000, 0) }); o.refused > 0 {
-		t.Errorf("in storms of 200: %+v", o)
+	m = &model{Gate: admission.NewGate(0), configure: 2}
+	if o := m.play(3000, func(at int) int { return 2 * max(1-at%1000/100, 0) }); o.refused > 0 {
+		t.Errorf("in storms of 200 builds in 10 s: %+v", o)
 	}
 }
 
