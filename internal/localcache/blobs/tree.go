@@ -52,6 +52,11 @@ func (s *survey) visit(tree *trees.Tree) (places []*pack, whole bool) {
 	if s.partial[tree.Digest] {
 		return nil, false
 	}
+	if base, added := tree.Parts(); base != nil { // or each step would look for all of its files, under the lock
+		places, whole = s.visit(base)
+		more, found := s.visit(added)
+		return including(slices.Clip(places), more...), whole && found
+	}
 	c := s.hold.cache
 	c.mu.Lock()
 	table := c.places

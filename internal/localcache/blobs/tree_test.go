@@ -2,11 +2,13 @@ package blobs
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/content/contenttest"
 	"github.com/quarrylabs/quarry/internal/localcache/trees"
 )
 
@@ -57,6 +59,37 @@ func TestAHeldTreeIsReadWithoutAFetchWhateverIsEvicted(t *testing.T) {
 			h.Release()
 		}
 	})
+}
+
+func TestAFileAddedToALargeDirectoryIsFetchedWithoutALookAtTheOthers(t *testing.T) {
+	f, store := open(t, 64<<20), new(contenttest.Store)
+	all := f.put(303, 100)
+	var entries []content.Entry
+	for i, ref := range all[3:] {
+		entries = append(entries, content.Entry{Name: fmt.Sprint(i), Node: content.File(ref, false)})
+	}
+	shared := content.Mount{Path: ".", Node: content.Tree(store.Put(content.NewDirectory(entries).Encode()))}
+	cache := trees.NewCache(store)
+	for i, own := range all[:3] {
+		inputs, err := cache.Load(t.Context(), []content.Mount{shared, {Path: "own", Node: content.File(own, false)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		h := f.Hold()
+		if err := h.FetchTree(t.Context(), inputs.Root); err != nil {
+			t.Fatal(err)
+		}
+		for _, ref := range append([]content.Ref{own}, all[3:]...) {
+			if !f.Peek(ref, make([]byte, ref.Size), 0) {
+				t.Fatal("a held file is gone")
+			}
+		}
+		if _, known := f.places.Get(shared.Node.Digest); known != (i > 0) {
+			t.Errorf("after %d steps, the shared directory is known to be whole: %t", i+1, known)
+		}
+		h.Release()
+	}
+	runtime.KeepAlive(cache)
 }
 
 func TestHoldsThatOverlapKeepNoPackForEver(t *testing.T) {

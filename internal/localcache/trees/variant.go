@@ -2,6 +2,7 @@ package trees
 
 import (
 	"slices"
+	"weak"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -11,8 +12,9 @@ import (
 
 // A variant says that a directory is like another but for some names. It does not keep that alive.
 type variant struct {
-	of    content.Ref
-	names []string // sorted
+	of       content.Ref
+	names    []string           // sorted
+	extended weak.Pointer[Tree] // that one, if it has none of the names
 }
 
 // vary is Assemble for a directory that is t's with changes.
@@ -28,6 +30,7 @@ func (t *Tree) vary(
 	if replaces { // nothing can be taken out of a sketch
 		varied, err = Assemble(directory, subtree)
 	} else {
+		v.extended = weak.Make(t)
 		varied, err = t.extend(directory, v.names, subtree)
 	}
 	if err == nil {
@@ -51,6 +54,23 @@ func (t *Tree) extend(
 	}
 	copy(wider.Children[copied+len(names):], t.Children[copied:])
 	return wider.withinLimits()
+}
+
+// Parts returns a large tree and a small one whose entries are together t's, or nil if it knows of none.
+func (t *Tree) Parts() (base, added *Tree) {
+	if t.variant == nil {
+		return nil, nil
+	}
+	if base = t.variant.extended.Value(); base == nil {
+		return nil, nil
+	}
+	var draft Draft
+	for _, name := range t.variant.names {
+		node, child, _ := t.Child(name)
+		draft.Add(name, node, child)
+	}
+	added, _ = draft.Tree() // which is within the limits, as t is
+	return base, added
 }
 
 // namesThatMayDiffer knows them, in order, if both trees are variants of one, or one is that.

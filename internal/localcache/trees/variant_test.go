@@ -62,7 +62,7 @@ func listDifferences(old, now *Tree) (list []any) {
 func TestVariantsOfALargeDirectoryAreLikePlainTrees(t *testing.T) {
 	store, random := new(contenttest.Store), rand.New(rand.NewPCG(1, 2))
 	cache, bases := NewCache(store), []content.Node{crowded(store, 300), crowded(store, 301)}
-	last, variants := Empty, 0
+	last, variants, parted := Empty, 0, 0
 	for range 400 {
 		added := map[string]content.Node{}
 		for range random.IntN(4) {
@@ -102,9 +102,14 @@ func TestVariantsOfALargeDirectoryAreLikePlainTrees(t *testing.T) {
 		if last = tree; tree.variant != nil {
 			variants++
 		}
+		if base, more := tree.Parts(); base != nil {
+			if parted++; content.NewDirectory(slices.Concat(base.Entries, more.Entries)).Ref != tree.Ref {
+				t.Fatalf("with %v, its parts have other entries", added)
+			}
+		}
 	}
-	if variants < 200 {
-		t.Errorf("only %d trees were variants", variants)
+	if variants < 200 || parted < 100 {
+		t.Errorf("only %d trees were variants, and %d had parts", variants, parted)
 	}
 }
 
