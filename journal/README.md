@@ -59,7 +59,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Every build states all its wants](stating-wants.md) | A want takes about 100 bytes, so no build follows another or holds wants back. A rebuild wants its longest steps first. |
 | [Wants before the walk](leads.md) | A build walks first towards what has changed, or takes longest. An edit's first want leaves after 1 ms, down from 24 to 38. |
 | [Starved clusters](starved-clusters.md) | Overload looked like a dead or slow builder, and steps ran twice. Signs of overload now lengthen the patience. See also [starved builders](bugs/starved-builders.md). |
-| [Large merges](large-merges.md) | Changes are spliced into a large directory, and a chain of merges is merged once. 27 s became 0.7. |
+| [Large merges](large-merges.md) | Changes are spliced into a large directory, and a chain of merges is merged once. 27 s became 0.7. Builders count, compare and seek only what a step adds. |
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
 | [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by [one estimate](one-estimate.md). |
 | [One estimate, and fetching ahead](one-estimate.md) | Trees in demand are kept current on enough builders, and wide steps book a builder early. Day's p99 fell from 8.8 s to 3.7 s on the same farm. |

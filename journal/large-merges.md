@@ -44,3 +44,25 @@ A tree with 4 branches and 12 levels is past the limit of 200,000 generators. De
 
 Equal estimates were not enough for breadth first: the build still ran 124,470 steps, in 40 s. With shallower generators strictly ahead it fails after 50,751, in 16 s.
 By arithmetic, a tree of 2 branches that only just passes the limit still runs about half of it.
+
+## Later: the builder's part of one large directory
+
+16,000 steps that each add a file to a directory of 16,000 took 6.8 times as long as 4,000. Three parts of the builder went through all entries for each step, and two of them under a lock that all its steps share.
+
+| part | for each step, with 16,000 | now |
+| --- | --- | --- |
+| counting and checking the merged directory's entries | 0.6 ms | A tree knows of which it is a variant, and counts only what it adds. |
+| comparing it with an idle view's, under the views' lock | 0.5 ms | Only the names that either has added: under 1 µs. |
+| looking for each file in the builder's cache, under that one's lock | 18% of the builder's CPU | The shared directory is known to be whole, so only the added files are sought. |
+
+These are single runs of `load flat --builders 1 --slots 8`, with the whole cluster on 8 cores of a shared machine:
+
+| | 4,000 steps | 16,000 steps | the builder's ms a step |
+| --- | --- | --- | --- |
+| before | 9.3 s | 7,044 done after 60 s, and stopped at 90 | 5.5; not known |
+| the first two | 9.3 s | 68.7 s | 5.4; 10.1 |
+| all three | 9.1 s | 47.0 s | 4.4; 5.8 |
+
+**A wrong guess:** I took the first two for all, by reading and a benchmark of the package. Only a profile of a real builder showed the third.
+
+So the ratio is now 5.2, where 4 is linear. What is left is quadratic too. The identity is a SHA-256 of the whole listing, which the evaluator and the builder each hash from the first change on: up to 1.4 MB, or 0.8 ms. That cannot change. The builder also copies 1.3 MB of entries, which takes about as long, and would go only if all readers of a directory took it as a base and a change. A step that replaces an entry, or adds one in a subdirectory, still has all entries counted and sought, though no longer compared.
