@@ -50,3 +50,16 @@ For 800 files of 40,000, on one core, staging went from 1.6 to 4.3 ms on a build
 At first that took 470 ms. I had read the files before listing their directories, and so many look-ups made the server [hand over all 40,000 inodes](warm-storm.md).
 
 **Tests.** `TestALinkNeedsNothingOfAPausedBuilder` stops the builder while a link runs. `TestAGeneratorStartsWithItsHabitInTheKernel` takes the builder's files away at the start.
+
+## Four readers
+
+The small Day's tail was herds of packaging steps, which staged for 100 to 225 ms. On a builder with several cores, each round trip through FUSE wakes an idle processor twice, and that takes far longer than the work. So the supervisor now reads with up to four threads. A builder with one core still has one.
+
+| ms, in four rounds on eight cores of a virtual machine | one thread | four |
+| --- | --- | --- |
+| reading 165 files of 1 MiB ahead | 913; 487; 464; 586 | 225; 124; 148; 179 |
+| staging 330 files that the kernel has, in a new view | 323; 348; 146; 384 | 82; 97; 109; 88 |
+
+On two busy cores there was no difference beyond the noise. The small Day was not run with this change.
+
+Starting the step beside the reading was considered again, and [left](standing-by.md#options): it would bring back the waits that made runs void.
