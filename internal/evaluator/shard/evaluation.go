@@ -306,6 +306,7 @@ func (w *world) Idle(ctx context.Context, duration time.Duration) error {
 		defer s.mu.Unlock()
 		if w.e.build.evaluation == w.e {
 			s.setBusy(w.e, busy)
+			s.advance()
 		}
 	}
 	setBusy(false)
@@ -366,6 +367,7 @@ func (w *world) Sleep(ctx context.Context, duration time.Duration) error {
 func (w *world) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
 	w.e.doing(ReadingCache)
 	defer w.e.doing(Evaluating)
+	w.e.shard.offerProcessor()
 	return w.Runtime.Fetch(ctx, refs, receive)
 }
 

@@ -237,6 +237,13 @@ func (s *Shard) advance() {
 	}
 }
 
+// offerProcessor says that an evaluation needs none for a while.
+func (s *Shard) offerProcessor() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advance()
+}
+
 // settle frees the place of a build that has done all that it was for.
 func (s *Shard) settle(b *build) {
 	if !b.walking && (!b.hasUnsent() || b.blocked) {

@@ -129,6 +129,15 @@ func TestBuildsUnderWayHaveTheProcessorsFirst(t *testing.T) {
 	}
 }
 
+func TestABuildThatWaitsForTheCacheLeavesItsProcessorToTheNext(t *testing.T) {
+	h := newHost(t)
+	all := h.arriveAll(3, strconv.Itoa)
+	before, fetcher := waits(all[2]), &world{new(eagerRuntime), h.ledger, all[0]}
+	if err := fetcher.Fetch(t.Context(), nil, nil); err != nil || !before || waits(all[2]) {
+		t.Errorf("the next waits: %v, and then %v: %v", before, waits(all[2]), err)
+	}
+}
+
 func TestASlowCellStopsTheLineAndASilentOneDoesNot(t *testing.T) {
 	h := newHost(t)
 	all := h.arriveAll(h.mostPlaces()+1, strconv.Itoa)

@@ -12,7 +12,10 @@ import (
 
 // Wire returns the orders as they are sent. An answer for many builds is sent once.
 func (o *Orders) Wire() *wire.EvaluatorOrders {
-	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Allowance: o.Allowance, Accused: o.Accused, Dropped: o.Dropped, Assigned: o.Assigned}
+	message := &wire.EvaluatorOrders{
+		Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Allowance: o.Allowance, Accused: o.Accused,
+		Dropped: o.Dropped, Assigned: o.Assigned,
+	}
 	message.Applied, message.Cells, message.Ended = o.Applied, o.Cells, o.Ended
 	sent := map[*step.Answer]*wire.SharedAnswer{}
 	for _, delivery := range o.Deliveries {
@@ -32,12 +35,17 @@ func (o *Orders) Wire() *wire.EvaluatorOrders {
 
 // ToOrders undoes Wire.
 func ToOrders(message *wire.EvaluatorOrders) *Orders {
-	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()), Allowance: message.GetAllowance(), Accused: message.GetAccused(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
+	orders := &Orders{
+		Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()),
+		Allowance: message.GetAllowance(), Accused: message.GetAccused(),
+		Dropped: message.GetDropped(), Assigned: message.GetAssigned(),
+	}
 	orders.Applied, orders.Cells, orders.Ended = message.GetApplied(), message.GetCells(), message.GetEnded()
 	places := map[Handle]int{}
 	for _, shared := range message.GetAnswers() {
 		answer := &step.Answer{
-			ID: wire.ToDigest(shared.GetId()), Entry: wire.ToEntry(shared.GetEntry()), Failure: wire.ToFailure(shared.GetFailure()), Missing: wire.ToRefs(shared.GetMissing()),
+			ID: wire.ToDigest(shared.GetId()), Entry: wire.ToEntry(shared.GetEntry()),
+			Failure: wire.ToFailure(shared.GetFailure()), Missing: wire.ToRefs(shared.GetMissing()),
 		}
 		if answer.Entry != nil {
 			answer.Entry.Index = shared.GetEntryIndex()
@@ -66,7 +74,8 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 		Serial: report.Serial, Holding: report.Holding, Receipts: wire.FromReceipts(report.Receipts),
 		Stamped: wire.FromReceipts(report.Stamped),
 		Load: &wire.EvaluatorLoad{
-			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
+			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors),
+			Busy: int32(load.Busy), Stalled: int32(load.Stalled),
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
 			CellWait: load.CellWait.Microseconds(), CellSilence: load.CellSilence.Microseconds(), StepsBytes: load.StepsBytes,
 		},
@@ -119,7 +128,8 @@ var errBadWant = errors.New("a scheduler's report wants a task that it has not s
 func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	load := message.GetLoad()
 	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
-		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
+		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()),
+		Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
 		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
 		CellWait: wire.Micros(load.GetCellWait()), CellSilence: wire.Micros(load.GetCellSilence()),
 		StepsBytes: load.GetStepsBytes(),
