@@ -11,7 +11,8 @@ func TestOneLivingSchedulerLosesWorkAtATime(t *testing.T) {
 		if overloaded {
 			b.noteOverload(0)
 		}
-		if !b.spend("a", 0) || !b.spend("a", 0) || b.spend("b", spacing-TickInterval) || !b.spend("b", spacing) {
+		first := b.spend("a", 0) && b.spend("a", TickInterval)
+		if !first || b.spend("b", spacing-TickInterval) || !b.spend("b", spacing) {
 			t.Errorf("overloaded is %v: %+v", overloaded, b)
 		}
 	}
