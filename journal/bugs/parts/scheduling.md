@@ -114,7 +114,8 @@
 | [One user's fetches hold up everybody's at that server](../fetches-are-first-come.md) | open |
 | [A backlog of `batch` steps gets `normal` builds refused](../batch-backlog-refuses-others.md) | A line is measured for each priority. |
 | [Large builds that are all hits were refused for lack of slots](../large-hits-are-refused.md) | The look for hits waits its turn. |
-| [Twice their capacity slows the schedulers down](../overload-collapses.md) | open |
+| [Twice their capacity slows the schedulers down](../overload-collapses.md) | Builds wait in one line, and admission goes by it. |
+| [Builds that are accepted in an overload wait too long](../overload-waits-too-long.md) | open |
 | [Thousands of builds that waited for one step crawl behind it](../builds-behind-one-step-crawl.md) | open |
 | [A failed test ran again after two new epochs](../second-epoch-forgets-a-failure.md) | The builder keeps the report until the ledger has the failure for every build. |
 | [A workspace step with one attempt ran twice after a failover](../large-failure-is-overtaken.md) | The cell waits for the failure's own fact. |

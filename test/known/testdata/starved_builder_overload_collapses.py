@@ -1,10 +1,11 @@
-# known-bug overload-collapses expected every accepted build to end
+# known-bug overload-waits-too-long expected accepted builds to add at most 5 s
 # needs a quiet machine
 """Five schedulers have one processor and 1 GiB each. Stand-ins play a day of builds of 40,000 steps at a rate that they carry,
 and then at twice that rate for 90 s. A client that is refused gives up. It takes 7 cores, 10 GB and up to six minutes, and must run alone.
 
 Right: the schedulers refuse what they cannot carry. So every accepted build ends within 90 s, and during the overload
-users get at least three quarters of the steps a second that they got before it. A gate on steps that ran twice is not judged.
+users get at least three quarters of the steps a second that they got before it. Accepted builds add at most 5 s at p99, which is the marked part.
+A gate on steps that ran twice is not judged.
 With CONTROL=1 both rates are halved, so that the second is the one that they carry.
 """
 import csv
@@ -60,6 +61,8 @@ def main(lab):
     note(got, farm.dead())
     expect(not unfinished and carried >= 0.75 * usual and not farm.dead(),
            f"every accepted build to end within {PATIENCE} s, and three quarters of the usual work to be carried", got)
+    p99 = sorted(row["added"] for row in rows)[len(rows) * 99 // 100]
+    expect(p99 <= 5, "accepted builds to add at most 5 s at p99", f"{p99:.1f} s")
 
 
 scenario(main, 480)
