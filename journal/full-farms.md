@@ -44,6 +44,9 @@ Admission went by the wait for a first slot. On a large farm every user holds on
 
 These were argued, and only the last was built. `TestAPoolIsBehindOnlyWhenManyUsersWaitForDifferentSteps` has the cases.
 
+**It is not enough.** `stand-in-day --seed 3 --builders 60 --builds 400 --rate 5 --lag 20 --users 200 --time-scale 0.25` offers 1.8 times what those builders carry. One run on 8 cores passed its gates, and refused 262 submissions. Builds that needed no rebuild added 0.19 s at the median. But all builds added 40 s at the median and 86 s at p99, counting their waits to get in, which were 6 and 84 s.
+Whenever the signal fell below 5 s, all who had been refused came in together: once the builds in flight went from 48 to 177 in 5 s. Their rebuilds show only after their configure steps. So they should be let in at a measured pace, which is not built. In that run the one cell took about 165 µs of CPU a step, at 33 wants a step.
+
 ## Processors for small builds
 
 Niceness covers only a step's own process. In the workload below that was 7 of 23 ms a step: builders, cache nodes and schedulers took the rest.
@@ -61,10 +64,10 @@ Niceness covers only a step's own process. In the workload below that was 7 of 2
 
 We took 80%, and only while a build with few steps in line has had a lease in the last 3 s. So a lone build and a storm pay only for the window's opening, which takes under 2 s. A pool with at most two slots for each processor, which is the default, has no window.
 
-| as built, seed 2 | small builds' added p50; p99, s | the rebuild, s | a cold build alone, s |
+| as built; seed 2, then seed 3 | small builds' added p50; p99, s | the rebuild, s | a cold build alone, s |
 | --- | --- | --- | --- |
-| no window | 3.94; 6.37 | 15.3 | 21.5 |
-| the window | 0.39; 2.60 | 15.8 | 20.3 |
+| no window | 3.94; 6.37, then 3.22; 6.42 | 15.3, then 12.2 | 21.5, then 16.7 |
+| the window | 0.39; 2.60, then 0.37; 1.72 | 15.8, then 16.3 | 20.3, then 17.5 |
 
 With seed 1 the slowest builds were among the first, and lost most in staging configure. That tail was not traced further.
 

@@ -62,7 +62,8 @@ func (q Queues) Backlog(user string, priority wire.Priority) Backlog {
 			}
 		}
 		if builds > backlog.Builds {
-			backlog.Builds, backlog.Standing, backlog.Drain = builds, line.Standing[priority-wire.Batch], line.Drain[priority-wire.Batch]
+			at := priority - wire.Batch
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, line.Standing[at], line.Drain[at]
 		}
 	}
 	return backlog
