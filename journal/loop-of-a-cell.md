@@ -40,7 +40,7 @@ Three more changes save messages, which that benchmark does not count. Their gai
 - **A rested build is told to a cell only when something has changed.** Each wake-up had sent an update to every cell.
 - **A tick visits only the builds whose steps have started or ended.**
 
-`stand-in-day --builds 160 --rate 4 --time-scale 0.25` on 8 cores has only 1.3 wants a step, and so next to no heirs. There the loops took 6.8 s of CPU in 19 s before these changes, and 7.0 s after, which is about 85 µs a step. So nothing was gained for a step with one waiter. The later run, which had other changes too, added 0.46 s at the median against 0.27. Its uploads, which no cell touches, were slower by as much, so the shared machine is the first suspect. At that cost eight cells would carry 49,000 steps a second at 0.52 of a core each. That rate was not run, since 8 cores cannot offer it.
+`stand-in-day --builds 160 --rate 4 --time-scale 0.25` on 8 cores has only 1.3 wants a step, and so next to no heirs. There the loops took 6.8 s of CPU in 19 s before these changes, and 7.0 s after, which is about 85 µs a step. So nothing was gained for a step with one waiter. The later run, which had other changes too, added 0.46 s at the median against 0.27. Its uploads, which no cell touches, were slower by as much, and a third run, with all of these changes, added 0.23 s. So that was probably the shared machine. At that cost eight cells would carry 49,000 steps a second at 0.52 of a core each. That rate was not run, since 8 cores cannot offer it.
 
 ## Not built
 
