@@ -47,3 +47,17 @@ The bulk's order costs no time on the critical path unless a step beyond the lon
 | Copy the last build's futures, and walk only what a change reaches | 35 ms | It needs all pages to keep their shapes. The fake monorepo never adds a file, and real ones do in every few commits. |
 
 The first three together would leave an heir about 85 ms. What stands in the way of 30 is that it still has 2,600 wants of its own, for libraries, links and edits, at 12 µs each, and wakes 600 times with cold caches.
+
+## What is full next
+
+One run of `load stand-in-capacity --rates 4,8 --builds 200 --time-scale 0.1 --seed 11` had three schedulers, the cache and 1,000 stand-ins on 8 cores. Every gate passed. It shows costs, and no capacity: at 8 a second those cores were full.
+
+| builds a second | added p50; p99, s | cores: leader with 7 cells | the two evaluators | the driver | a follower's ledger loop, µs a step on the clock |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 0.25; 2.81 | 1.98 | 0.62; 1.22 | 1.59 | 39; 42 |
+| 8 | 2.07; 4.81 | 2.30 | 1.37; 1.19 | 1.87 | 30; 30 |
+
+- **The two evaluators together take about 300 ms a build,** following included. At 40 a second that is 12 cores, before any slack, and the farm's are slower. So five schedulers will not carry 40.
+- **Runs stay.** With time to spare one evaluator does most, as intended, and under load they were even. Spreading always would have each identify every rebuild. That was not compared.
+- **Following the ledger was not changed.** It took 57 µs of CPU a step in the profile above, 25 of them on its one loop. Unless larger batches halve that, as they [did before](decoding-ahead.md), the loop is full near 40,000 steps a second.
+- **A cell filled first** when 300 stand-ins had only one: its loop took 167 µs a step on the clock, and carried 5,900 a second of 9,200. The evaluators then used 1.1 and 1.3 cores.
