@@ -60,6 +60,8 @@ func (g goCommand) list(ctx context.Context, arguments ...string) (packages []*g
 	const fields = "ImportPath,Dir,Name,ForTest,Standard,Match,GoFiles,CgoFiles,SwigFiles,SwigCXXFiles," +
 		"SFiles,TestGoFiles,XTestGoFiles,EmbedFiles,TestEmbedFiles,XTestEmbedFiles,Module,Error,DepsErrors"
 	arguments = append([]string{"list", "-e", "-json=" + fields, "-pgo=off", "-buildvcs=false"}, arguments...)
+	// go indexes a directory once its files are 2 s old, and then reports errors in files for other systems too.
+	g.env = append(slices.Clone(g.env), "GODEBUG=goindex=0")
 	text, _, err := g.run(ctx, arguments...)
 	for decoder := json.NewDecoder(bytes.NewReader(text)); err == nil && decoder.More(); {
 		packages = append(packages, new(goPackage))

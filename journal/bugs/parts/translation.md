@@ -104,3 +104,4 @@
 | [A program outside `all` listed no tests](../excluded-program-listed-no-tests.md) | The listing gets the recipe's programs, and a chosen one. |
 | [A test's program was not built if it had a version](../versioned-test-program-not-built.md) | CMake's symbolic links count as its links do. |
 | [`quarry test` passed without the tests that a custom target outside `all` lists](../custom-target-lists-no-tests.md) | The tests are listed again after such commands. |
+| [A slow Go generator failed for a file of another system](../go-index-of-old-files.md) | go's index goes by the age of files, and is now off. |
