@@ -2,15 +2,15 @@
 
 **The problem.** [The window of unfinished builds](overload.md) heard of trouble last, went by the evaluator that was best off, and began at the number already let in. Five minutes at twice the capacity [collapsed](bugs/overload-collapses.md).
 
-**Outcome.** The schedulers keep their speed and move nothing. Accepted builds still add more than 5 s at p99.
+**Outcome.** The schedulers keep their speed and move nothing. Accepted builds [still add more than 5 s](bugs/overload-waits-too-long.md) at p99.
 
 ## The design
 
 | part | rule | why |
 | --- | --- | --- |
 | measure | The leader adds up, on its stopwatch, the time for which each build waits for its evaluator. | Each build's status says that already, also from 0.10 and just after an election. So it can leave out lower priorities and another user's flood. Counters at the evaluator could not. |
-| guard | Refuse while four builds at the chosen evaluator have waited 2 s, or all its work has waited 0.5 s for 2 s in cells or the ledger. | A lone rebuild caused less, even on one processor. |
-| pace | After a refusal, let builds in at the rate at which they ended while there was a line. | A build reaches the line only once it is configured. The guard alone lets in a flood each time. |
+| guard | Refuse while four builds at the chosen evaluator have waited 3 s, which is 1 to 2 s once builds are refused. Also while all its work has waited 0.5 s for 2 s in cells or the ledger. | At 2 s, bursts below the capacity set it off. |
+| pace | After a refusal, let builds in at the rate at which they ended while there was a line, or lately at all if that is more. | A build reaches the line only once it is configured. The guard alone lets in a flood each time. |
 
 Nothing is limited before the guard has refused a build. On quiet schedulers the guard lets 256 builds pass in the first 10 s, since a storm's clients take seconds to upload. In a cold storm no build ends, so the pace would be at its floor.
 
@@ -42,4 +42,21 @@ In the first minute the model's longest wait is 12 s at twice the capacity, and 
 
 ## On real schedulers
 
-Single runs on a shared machine follow.
+These are single runs of `load stand-in-overload` for 60 s, with 125 stand-ins, on eight cores of a shared virtual machine whose host took about a seventh of their time. Five schedulers had one processor and 1 GiB each, and durations were a tenth. Other changes landed between the rows, so none shows one change alone. The rate before each overload was carried, but the true capacity was not searched for.
+
+| steps in a build; builds a second | admission | most in flight | accepted | added p50 and p99, s | repeated evaluations |
+| --- | --- | --- | --- | --- | --- |
+| 40,000; 8 | only builds in line count, before the evaluators had their line | 100 | | 31 and 84, and one was unfinished | 1 |
+| 40,000; 8 | builds at work count too | 72 | 225 of 480 | 8.8 and 35 | 2 |
+| 40,000; 8 | no preference for an evaluator that is not overdue | 62 | 211 of 480 | 5.8 and 30 | 0 |
+| the same with 2.5 GiB | the same | | 232 of 480 | 5.6 and 24 | |
+| 10,000; 20 | a wait of 1 s is enough during an overload | 153 | 489 of 1,200 | 6.5 and 11.5 | 0 |
+| 10,000; 20 | a line lingers for 1 s, and the pace steers faster | 129 | 413 of 1,200 | 6.4 and 11.1 | 16, when one process was silent for a second |
+| 10,000; 40, with the leader killed just before, which left one evaluator | as it is now | 270 | 367 of 2,400 | 16 and 33 | 4 |
+
+All but the first passed their gates. The two runs at 20 a second carried 7,300 and 6,800 steps a second, where 10 a second bring about 5,400. They had recovered after 8 s, and replaced no cell under load. The change between them gained nothing that shows.
+The last row's p99 is probably the price of letting a storm in: its first refusal came at over 200 builds in flight.
+
+**Below the capacity.** Three schedulers of two processors played 240 builds at 4 a second, at real durations. The leader was about 85% busy, and the added p99 was 3.2 s. A guard at 2 s refused 17, since one burst set the pace to its floor. With 3 s, and a pace of at least the recent rate, it refused 1.
+
+**Not run.** Five minutes, larger schedulers, separate machines, a scheduler killed in the middle, a host that steals a third of the time, and the two storms.
