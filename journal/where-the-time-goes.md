@@ -60,3 +60,8 @@ So nothing waits for a disk or a slot, and no scheduler's loop was over a third 
 **Why the last were last.** Of the eight slowest builds' 5.6 s, 1.9 s was the staging of packaging's 330 MB, and 0.5 s its run. They came at the very start, on cold builders, and in the herds that end a rebuild. That is more work, and waiting for others' fetches. There was no fault. Four builders' machines lost 35 to 45% to their hosts, and builders were rested as slow 27 times.
 
 **What we chose.** Staging first, with configure's 307 ms and the tail. Then recording and the client, and the evaluators for capacity.
+
+## The questions for the second run
+
+Staging, recording, the upload and the schedulers' queues have all changed. **Does Day still pass its gates, and which phases fell?** It is the same farm, with a new seed.
+Its five schedulers and some of its other machines then answer what one machine cannot: **with 1,000 stand-ins, what is the capacity, and what happens at twice that for five minutes?**
