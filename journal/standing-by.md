@@ -40,7 +40,7 @@ With 4 builders at 1.2 runs a second, as in the small Day, the mean fell from 47
 
 With real builders, on eight cores of a shared virtual machine, configure staged in 21 ms around the median build, and in 55 before. For the four slowest builds it was 247 and 545. That was one run of each: 130 builds at 3 a second, on 8 builders and 12,000 steps, with every edit turned into a comment. Other changes and other work differ between the two, and the steps' own overrun halved as well, so it shows little more than that the parts work together.
 
-**What it costs.** About twice as many builders get the generator's directories and habit: 59 in place of 26. What is left before the start is four or five round trips to the cache, one for each level of changed directories and one for the changed files.
+**What it costs.** About twice as many builders get the generator's directories and habit: 59 in place of 26. A warm storm of 80 builds of 8,000 steps, on eight cores, took 5.6 and 6.5 s with standbys, and 6.2 and 6.1 s without. What is left before the start is four or five round trips to the cache, one for each level of changed directories and one for the changed files.
 
 ## A step takes over its view
 
