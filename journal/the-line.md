@@ -33,6 +33,9 @@ Five schedulers had one core and 1 GiB each, with 125 stand-ins and builds of 40
 
 The last row has two changes, of which only the sum was measured. The first two rows had the earlier admission, which refused nothing.
 
+At 16 a second for 90 s, all 255 accepted builds ended. The schedulers carried 6,300 steps a second, as they did at 8, with one eviction and no repeat. The largest had 1,169 MiB, with its database. But accepted builds added 16 s at the median and 52 s at p99.
+Some left the line far out of order. Most likely their user had filled its part, which at 1 GiB is one cold build.
+
 **Order matters more than fairness.** A few users send most builds, so turns put some 40 s behind their neighbours. A page remembers only its last visit. A build that came out of order took 0.5 to 2 s of a processor, where one in order takes 0.07, and it spoilt the pages for the next. I had blamed the collector, since the heaps stood at their limit. It took a tenth of the time, and 574 MiB were live.
 
 ## Builds behind one step
@@ -43,10 +46,11 @@ They wait for one slow step, and then all need the same 20,000. Schedulers had 1
 | --- | --- | --- | --- | --- | --- |
 | the line counts only evaluations | 6,000 | 222 | 41 | 2,017 | 2,233 |
 | and wants, also those of evicted builds | 3,000 | 117 | 64 | 0 | 1,026 |
+| and by age, with the new admission | 6,000 | 147 | 38 | 0 | 1,312 |
 
-In the first, builds that lacked room for wants seemed dormant. They were evicted for the next in line, while their wants stayed. What is left in the second is mostly the evaluations themselves: 55 ms for each build, even as hits.
+In the first, builds that lacked room for wants seemed dormant. They were evicted for the next in line, while their wants stayed. The last still misses its bound of 98 s. The steps took about 90 s of it, since more builds become waiters as fewer steps are left. The rest is the evaluations themselves: about 50 ms for each build, even as hits.
 
-While they all wait, the evaluator is idle, and lets the line through at one memory's worth in 5 s. That evicted 944 builds, and is the price of holding up nobody.
+While they all wait, the evaluator is idle, and lets the line through at one memory's worth in 5 s. That evicted a third of the builds, and is the price of holding up nobody.
 
 ## Credit
 

@@ -6,6 +6,6 @@
 
 **Cause, as read.** Every build becomes a waiter of every step.
 
-**Mended in part.** Most now [wait in line](../the-line.md#builds-behind-one-step), and the farm keeps about its pace. But each still costs 55 ms as hits, so 6,000 need most of a minute of 8 cores.
+**Mended in part.** Most now [wait in line](../the-line.md#builds-behind-one-step), and the farm runs 140 to 350 steps a second, against 500 for one build. Each build also costs about 50 ms as hits. So 6,000 took 147 s, where 98 are allowed.
 
 **Test.** `starved_builder_builds_behind_one_step_crawl.py`, in `test/known`, is marked.

@@ -10,4 +10,4 @@
 
 **Cost.** A large recipe without a generator that does have a miss is refused only after its turn. A client of 0.10 gives up after a minute in that line.
 
-**Test.** `TestTheLookForHitsWaitsItsTurnAsLongAsItsCaller`.
+**Test.** `TestTheLookForHitsWaitsItsTurnAsLongAsItsCaller`. In the tester's case all 60 now succeed, after 18 to 50 s.
