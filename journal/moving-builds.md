@@ -28,7 +28,7 @@ Slow hosts still lost their cells in those runs, stalled builds still moved one 
 
 | change | why |
 | --- | --- |
-| Once the chosen evaluator's line is overdue under a busy leader, the cluster counts as overloaded for 10 s. Trouble that begins in that time moves nothing until it has lasted 10 s. Missing pulses and a closed stream act as fast as before. | No scheduler has room then. A crippled host also makes lines overdue, but its trouble comes first, so it is replaced as before. |
+| Once the chosen evaluator's line is overdue under a busy leader, the cluster counts as overloaded for 10 s. Trouble that begins in that time moves nothing until it has lasted 10 s. A closed stream acts at once, and missing pulses after 2 s. | No scheduler has room then. A crippled host also makes lines overdue, but its trouble comes first, so it is replaced as before. With the usual second for pulses, stalls of full evaluators repeated 16 and 39 evaluations in two runs. The 2 s came after those, and have not been run on real schedulers. |
 | One living scheduler loses work at a time: each second, or each 10 s in an overload. | Both hosts were once blamed at one instant. A longer spacing in calm times would break the 5 s of a faulty link, whose other end may be blamed first. |
 | A build that waits for a processor or for memory stays, and a late evaluator only costs one point more. | It now waits in the line, where it costs nothing. |
 | The leader stays busy while a line is overdue. | A slow overload ended that state, and sent builds to the hosts. |
@@ -38,8 +38,8 @@ These were tested by counts, and measured only [together with admission](admissi
 
 **What is left.**
 
-- A host that is so short of processors that its pulses pause for 0.7 s loses its cells.
-- In an overload, a link that is faulty but carries pulses can add 10 s.
+- Until a line is overdue, a host whose pulses pause for 0.7 s loses its cells.
+- In an overload, a link that is faulty but carries pulses can add 10 s, and a paused follower 2 s.
 - While a host is barred, an evaluator gets its cells and stops taking builds, which loads the remaining one.
 - The builds of a dead evaluator still go to full ones if all are full, where they wait in line.
 - A scheduler that has half of its memory in use, or an overdue line, takes no builds from one that lives.

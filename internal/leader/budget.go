@@ -12,6 +12,9 @@ const (
 	// overloadPatience is how long trouble is put down to an overload that came before it. It is also how long that
 	// counts after the last overdue line, and the spacing of moves meanwhile.
 	overloadPatience = 10 * time.Second
+	// overloadSilence is for how long the pulses may pause in an overload. A full process stalls for a second now and
+	// then. One that is killed closes its streams, which acts at once.
+	overloadSilence = 2 * time.Second
 )
 
 // A budget lets one living scheduler lose work at a time. Its times are on the leader's clock of ticks.
@@ -31,6 +34,11 @@ func (b *budget) noteOverload(now time.Duration) {
 }
 
 func (b *budget) isOverloaded(now time.Duration) bool { return now < b.overloadedUntil }
+
+// excuses reports whether a scheduler whose pulses have stopped, and that was last heard then, may only have stalled.
+func (b *budget) excuses(heard, now time.Duration) bool {
+	return b.explains(heard, now) && now-heard < overloadSilence
+}
 
 // explains reports whether an overload accounts for trouble that has lasted since some time. Trouble that came first
 // is more likely the cause of the overdue lines.

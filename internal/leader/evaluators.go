@@ -271,7 +271,7 @@ func (l *Leader) checkEvaluators() {
 // so are the others. Its builds would have to be evaluated again, and would make the next one lag.
 func (l *Leader) isOnlyLate(e *Evaluator) bool {
 	limit := maxTrouble
-	if l.config.IsSilent != nil && !l.config.IsSilent(e.name) {
+	if l.config.IsSilent != nil && !l.config.IsSilent(e.name) || l.budget.excuses(e.heard, l.now) {
 		limit = maxOverload
 		if l.budget.explains(l.now-l.standstill(e), l.now) {
 			return true

@@ -180,8 +180,9 @@ func (l *Leader) checkHosts() {
 		mayMove := func(since time.Duration) bool {
 			return !l.budget.explains(since, l.now) && l.budget.spend(c.Host, l.now)
 		}
+		dead := l.now-c.heard >= pausePatience && l.isSilent(c.Host) && !l.budget.excuses(c.heard, l.now)
 		switch {
-		case l.now-c.heard >= pausePatience && l.isSilent(c.Host), l.now-c.heard > hostPatience && mayMove(c.heard):
+		case dead, l.now-c.heard > hostPatience && mayMove(c.heard):
 			l.blameHost(number, "it is silent")
 		case l.now-c.caughtUp > hostPatience && !l.lagsLikeAll(c) && mayMove(c.caughtUp):
 			l.blameHost(number, "its copy of the ledger lags")

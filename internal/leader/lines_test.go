@@ -115,7 +115,7 @@ func TestHundredsOfBuildsLeaveACrippledFollowerAsFastAsAnotherStartsThem(t *test
 }
 
 func TestInAnOverloadOnlyDeathOrALongStandstillTakesBuilds(t *testing.T) {
-	for pulses, keeps := range map[bool]time.Duration{true: 9 * time.Second, false: 500 * time.Millisecond} {
+	for pulses, keeps := range map[bool]time.Duration{true: 9 * time.Second, false: 1800 * time.Millisecond} {
 		h, first := inUse(t)
 		h.pulses = true
 		waiting := first.lineUp("a")
