@@ -2,7 +2,7 @@
 
 **The problem.** [The window of unfinished builds](overload.md) heard of trouble last, went by the evaluator that was best off, and began at the number already let in. Five minutes at twice the capacity [collapsed](bugs/overload-collapses.md).
 
-**Outcome.** The schedulers keep their speed and move nothing. Accepted builds [still add more than 5 s](bugs/overload-waits-too-long.md) at p99.
+**Outcome.** Full evaluators keep their speed. A full cell is not yet shown to. Accepted builds [still add more than 5 s](bugs/overload-waits-too-long.md) at p99.
 
 ## The design
 
@@ -52,11 +52,17 @@ These are single runs of `load stand-in-overload` for 60 s, with 125 stand-ins, 
 | the same with 2.5 GiB | the same | | 232 of 480 | 5.6 and 24 | |
 | 10,000; 20 | a wait of 1 s is enough during an overload | 153 | 489 of 1,200 | 6.5 and 11.5 | 0 |
 | 10,000; 20 | a line lingers for 1 s, and the pace steers faster | 129 | 413 of 1,200 | 6.4 and 11.1 | 16, when one process was silent for a second |
-| 10,000; 40, with the leader killed just before, which left one evaluator | as it is now | 270 | 367 of 2,400 | 16 and 33 | 4 |
+| 10,000; 40, with the leader killed just before, which left one evaluator | a guard at 3 s, and storms pass | 270 | 367 of 2,400 | 16 and 33 | 4 |
 
 All but the first passed their gates. The two runs at 20 a second carried 7,300 and 6,800 steps a second, where 10 a second bring about 5,400. They had recovered after 8 s, and replaced no cell under load. The change between them gained nothing that shows.
 The last row's p99 is probably the price of letting a storm in: its first refusal came at over 200 builds in flight.
 
 **Below the capacity.** Three schedulers of two processors played 240 builds at 4 a second, at real durations. The leader was about 85% busy, and the added p99 was 3.2 s. A guard at 2 s refused 17, since one burst set the pace to its floor. With 3 s, and a pace of at least the recent rate, it refused 1.
+
+**The marked script** offered 10 builds a second for 90 s, and found no collapse: none of 242 was unfinished, and users got 6,199 steps a second, against 3,939 before. The added p99 was 27 s, and 39 evaluations were repeated after a stall.
+
+**A full cell was worse than in 0.10.** Three schedulers had one processor each, so the leader's cell was what was full. They got 3 builds a second, and then 12 for 60 s. Both releases missed the gate: 0.10 left 21 of 232 builds unfinished after 60 s, and this design 93 of 206. It also refused 5 submissions at the first rate, where 0.10 refused none.
+The builds in flight rose by two a second while next to none ended. That is the pace's floor, so the delay was probably between 0.2 and 0.5 s. I had dropped the one good part of the window: that only an end lets a build in.
+So while that delay stands, the number of unfinished builds may no longer rise, and the delay refuses nothing below 32 builds, as in 0.10. **This mend has only a test by counts.**
 
 **Not run.** Five minutes, larger schedulers, separate machines, a scheduler killed in the middle, a host that steals a third of the time, and the two storms.

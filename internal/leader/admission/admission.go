@@ -132,9 +132,10 @@ func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal
 		limit = heavyShare
 	}
 	switch {
-	case g.IsOverdue(pressure.Line, Class{applicant.User, applicant.Priority}),
+	case g.pace.isAtCeiling(applicant.Priority, pressure.Line.Delay, g.total),
+		g.IsOverdue(pressure.Line, Class{applicant.User, applicant.Priority}),
 		g.pace.lacksPlace(applicant.Priority, ahead, floods):
-		g.pace.impose(applicant.Priority)
+		g.pace.impose(applicant.Priority, g.total)
 		return refuse("the schedulers carry all the builds that they can", g.pace.timeFor(1+ahead))
 	case g.total+ahead >= g.limit:
 		return refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))

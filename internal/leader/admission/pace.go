@@ -20,7 +20,11 @@ const (
 	fewOverdue = 3
 	// maxDelay is the standing wait behind the line that refuses builds. A build has about ten such waits in a row.
 	maxDelay = 500 * time.Millisecond
-	// fewUnfinished builds are not the cause of such a wait. With under one end a second, too, the farm is quiet.
+	// From fullDelay, a cell is full. Its steps wait in no line of builds, so their number must not rise: see ceiling.
+	fullDelay = 200 * time.Millisecond
+	// Fewer than leastCeiling builds are not refused for such waits.
+	leastCeiling = 32
+	// With fewUnfinished builds, and under one end a second, the farm is quiet.
 	fewUnfinished = 16
 	// A storm on a quiet farm is mostly one commit, and gets in whole. Its clients take seconds to upload.
 	stormBuilds, stormLasts = 256, 10 * time.Second
@@ -64,7 +68,7 @@ func (g *Gate) IsOverdue(line Line, own Class) bool {
 		}
 	}
 	storm := g.pace.storm > 0 && g.total < stormBuilds
-	return ahead > fewOverdue && !storm || line.Delay >= maxDelay && g.total > fewUnfinished
+	return ahead > fewOverdue && !storm || line.Delay >= maxDelay && g.total >= leastCeiling
 }
 
 // A pace is a bucket of places, which fills at the measured rate.
@@ -74,6 +78,7 @@ type pace struct {
 	wait, dry    time.Duration // in the line, or since there last was one; one of them is 0
 	approach     time.Duration // from a build's acceptance to the line, among the shortest of late
 	places       float64
+	ceiling      int                                         // on the unfinished builds, while a cell is full
 	storm        time.Duration                               // that is left of stormLasts
 	lasts        [wire.Urgent - wire.Batch + 1]time.Duration // for each priority; at first it holds for none
 }
@@ -137,9 +142,9 @@ func (g *Gate) IsPacing() bool { return g.pace.holds(wire.Batch) }
 func (p *pace) holds(priority wire.Priority) bool { return p.lasts[priority-wire.Batch] > 0 }
 
 // impose begins or prolongs the pace, for a priority and those below.
-func (p *pace) impose(priority wire.Priority) {
+func (p *pace) impose(priority wire.Priority, unfinished int) {
 	if !p.holds(wire.Batch) {
-		p.places = p.burst()
+		p.places, p.ceiling = p.burst(), unfinished
 	}
 	for i := range p.lasts[:priority-wire.Batch+1] {
 		p.lasts[i] = paceLasts
@@ -153,6 +158,17 @@ func (p *pace) lacksPlace(priority wire.Priority, ahead int, floods bool) bool {
 		kept = min(kept, float64(ahead))
 	}
 	return p.holds(priority) && p.places < 1+kept
+}
+
+// isAtCeiling has each build that ends let one in, where the least rate could be more than a full cell carries.
+// The ceiling follows the unfinished builds down while the delay refuses all, and freely while there is none.
+func (p *pace) isAtCeiling(priority wire.Priority, delay time.Duration, unfinished int) bool {
+	if delay >= maxDelay {
+		p.ceiling = min(p.ceiling, unfinished)
+	} else if delay < fullDelay {
+		p.ceiling = unfinished + 1
+	}
+	return p.holds(priority) && unfinished >= max(p.ceiling, leastCeiling)
 }
 
 func (p *pace) take() { p.places = max(p.places-1, 0) }

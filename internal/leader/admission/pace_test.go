@@ -125,10 +125,39 @@ func TestThePaceOfBatchBuildsOrOfAFloodLeavesPlacesForOthers(t *testing.T) {
 }
 
 func TestAFewBuildsAreNotBlamedForADelay(t *testing.T) {
-	for builds, refused := range map[int]bool{16: false, 17: true} {
+	for builds, refused := range map[int]bool{31: false, 32: true} {
 		refusal := flooded(0, builds).Check(once("ada"), admission.Pressure{Line: admission.Line{Delay: time.Second}}, start)
 		if (refusal != nil) != refused {
 			t.Errorf("with %d builds: %v", builds, refusal)
+		}
+	}
+}
+
+func TestWhileACellStaysFullOnlyABuildThatEndsLetsOneIn(t *testing.T) {
+	gate := flooded(0, 40)
+	enters := func(delay time.Duration) bool {
+		gate.Pass(time.Second, delay)
+		refusal := gate.Check(once("ada"), admission.Pressure{Line: admission.Line{Delay: delay}}, start)
+		if refusal == nil {
+			gate.Enter("other")
+		}
+		return refusal == nil
+	}
+	const full = 300 * time.Millisecond
+	if !enters(full) || enters(time.Second) {
+		t.Fatal("only a long delay should begin to refuse builds")
+	}
+	for second := range 60 {
+		if enters(full) {
+			t.Fatalf("a build entered after %d s, though none has ended", second)
+		}
+	}
+	if gate.Leave("flood"); !enters(full) || enters(full) {
+		t.Error("one build that ended did not let just one in")
+	}
+	for range 3 {
+		if !enters(0) {
+			t.Error("a build was refused though the cell has time")
 		}
 	}
 }
