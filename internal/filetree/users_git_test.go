@@ -20,6 +20,10 @@ func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
 	const apart = `git init -q --bare r.git; put w/d/a w/d/.env; echo .env >w/.gitignore`
 	const inHook = `git init -q w; put w/d/a w/d/.env; echo /d/.env >w/.gitignore`
 	const elsewhere = `git init -q r; put r/tracked; git -C r add .; ` + apart
+	const exported = `git init -q w; put w/app/a w/app/t.gen w/app/d.gen/b w/z/t.gen; echo other >w/z/t.gen
+		ln -s a w/app/l.gen; echo '*.gen' >w/app/.gitignore; git -C w add -f .
+		mkdir -p x/src; git -C w archive "$(git -C w write-tree):app" | tar -xC x/src
+		put x/src/secret.gen x/src/d.gen/secret`
 	for _, c := range []struct{ name, script, in, variables, named, want string }{
 		{"behind a link", linked, "work/app", "", ".", "d/a"},
 		{"deep behind a link", linked, "work/app/d", "", ".", "a"},
@@ -40,6 +44,8 @@ func TestGitSeesACheckoutAsInTheUsersShell(t *testing.T) {
 		{"in a hook that has exported an ignored directory", `git init -q w; put w/d/e/a; echo e >w/d/.gitignore; cd w
 			git add -f .; git checkout-index -a --prefix=../x/src/; put ../x/src/d/e/secret`,
 			"x", "GIT_DIR=../w/.git", "src", "d/e/a"},
+		{"in a hook that has exported a subdirectory", exported, "x", "GIT_DIR=../w/.git", "src", "a d.gen/b l.gen t.gen"},
+		{"likewise, and edited it", exported + `; echo more >>x/src/t.gen`, "x", "GIT_DIR=../w/.git", "src", "refused"},
 		{"named by GIT_DIR alone, with no tracked file", elsewhere, "w", "GIT_DIR=../r/.git", ".", "d/a"},
 		{"likewise, by the repository's own rule", elsewhere + `; echo a >r/.git/info/exclude; put w/b`,
 			"w", "GIT_DIR=../r/.git", ".", "b"},

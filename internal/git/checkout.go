@@ -20,6 +20,8 @@ type Checkout struct {
 	repository string // if variables name it, and no .git does
 	isAstray   bool   // only GIT_DIR makes it one, and its tracked files lie elsewhere; see withoutExported
 
+	namesakes map[string]namesakes // nil until withoutExported needs them
+
 	index   []string // the tracked paths below Top, sorted
 	indexed bool     // index has been read, or err says why not
 	err     error

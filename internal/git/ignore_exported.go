@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
+	"slices"
 	"strings"
 )
 
@@ -23,34 +25,69 @@ func (c *Checkout) withoutExported(ctx context.Context, ignored []string) (rest 
 	return rest, nil
 }
 
-// isExported refuses a file that has only the name of a tracked one. It may be a secret, or an edited source.
-func (c *Checkout) isExported(ctx context.Context, name string) (_ bool, doubt error) {
+// isExported goes by the last name alone, since an export may be of any subdirectory. It refuses a file that has only
+// the name of a tracked one. That may be a secret, or an edited source.
+func (c *Checkout) isExported(ctx context.Context, name string) (bool, error) {
 	info, err := os.Lstat(name)
 	if _, noClone := os.Lstat(name + "/.git"); err != nil || noClone == nil {
 		return false, nil //nolint:nilerr // What git has said stands.
+	} else if err := c.listNamesakes(ctx); err != nil {
+		return false, err
 	}
-	for tail, more := c.relative(name), true; more; _, tail, more = strings.Cut(tail, "/") {
-		if info.IsDir() && c.Below(c.Top).Tracks(tail) {
-			return true, nil
-		} else if !c.Below(c.Top).Has(tail) {
-			continue
-		}
-		tracked, err := c.run(ctx, "", "cat-file", "blob", ":0:"+tail)
-		if err != nil || holds(name, info, tracked) {
-			return err == nil, err
-		}
-		doubt = &UnreadableError{c.Top, fmt.Errorf("only GIT_DIR names it, and %s is ignored there, but may be an edited copy "+
-			"of the tracked %s; set GIT_WORK_TREE to the top of those files, or unset GIT_DIR", c.relative(name), tail)}
+	_, last := path.Split(name)
+	tracked := c.namesakes[last]
+	if info.IsDir() || len(tracked.blobs) == 0 {
+		return info.IsDir() && tracked.hasDirectory, nil
 	}
-	return false, doubt
+	if blob, err := c.blobOf(ctx, name, info); err != nil || slices.Contains(tracked.blobs, blob) {
+		return err == nil, err
+	}
+	return false, &UnreadableError{c.Top, fmt.Errorf("only GIT_DIR names it, and %s is ignored there, but may be an "+
+		"edited copy of the tracked %s; set GIT_WORK_TREE to the top of those files, or unset GIT_DIR",
+		c.relative(name), tracked.example)}
 }
 
-func holds(name string, info fs.FileInfo, text string) bool {
-	if target, err := os.Readlink(name); err == nil {
-		return target == text
-	} else if !info.Mode().IsRegular() || info.Size() != int64(len(text)) {
-		return false
+// namesakes are all that an index has under one last name.
+type namesakes struct {
+	hasDirectory bool
+	blobs        []string // the hashes of the files and links
+	example      string   // the path of one of those
+}
+
+func (c *Checkout) listNamesakes(ctx context.Context) error {
+	if c.namesakes != nil {
+		return nil
 	}
-	own, err := os.ReadFile(name)
-	return err == nil && string(own) == text
+	listing, err := c.run(ctx, "", "ls-files", "--stage", "-z")
+	if err != nil {
+		return err
+	}
+	c.namesakes = map[string]namesakes{}
+	for _, record := range records(listing) {
+		const submodule = "160000"
+		entry, name, _ := strings.Cut(record, "\t")
+		mode, entry, _ := strings.Cut(entry, " ")
+		blob, _, _ := strings.Cut(entry, " ")
+		parts := strings.Split(name, "/")
+		for i, part := range parts {
+			same := c.namesakes[part]
+			if i < len(parts)-1 || mode == submodule {
+				same.hasDirectory = true
+			} else {
+				same.blobs, same.example = append(same.blobs, blob), name
+			}
+			c.namesakes[part] = same
+		}
+	}
+	return nil
+}
+
+// blobOf returns git's hash of a link, or of a file's bytes as they are, and "" for anything else.
+func (c *Checkout) blobOf(ctx context.Context, name string, info fs.FileInfo) (blob string, err error) {
+	if target, noLink := os.Readlink(name); noLink == nil {
+		blob, err = c.run(ctx, target, "hash-object", "--no-filters", "--stdin")
+	} else if info.Mode().IsRegular() {
+		blob, err = c.run(ctx, "", "hash-object", "--no-filters", "--", name)
+	}
+	return strings.TrimSpace(blob), err
 }

@@ -99,6 +99,7 @@
 | [After an upgrade, a retried `quarry test --key` exited with 2](../upgraded-test-refused-its-key.md) | Another program's recipe gets a key of its own. |
 | [In a hook of a linked worktree, an exported tree lost a source](../export-in-a-hook-lost-a-source.md) | Copies of tracked files are taken. |
 | [With `GIT_DIR` alone, ignored files were uploaded](../git-dir-alone-leaked.md) | The directory is a checkout, as it is for git. |
+| [The export of a subdirectory lost a source](../export-of-a-subdirectory.md) | A copy is known by its last name and its bytes. |
 | [`timeline` gives the time after the last step to no step](../timeline-loses-its-tail.md) | open |
 | [Usage forgets the steps from before a failover](../usage-forgets-at-a-failover.md) | open |
 | [Usage misses a shortage of memory](../usage-misses-short-memory.md) | open |
