@@ -23,4 +23,4 @@ The directory's path, without links, is a further sign, for a snapshot that is m
 That costs one read after a wipe. If all cache nodes change their paths at one stop, or lose their directories together with their machines, their last claims stay until an operator deletes them.
 `TestAnImageWithEmptyCacheDirectoriesCollectsNothingOfItsOriginals` shows it, and `TestNoClaimOutlastsTheLossOfAllCacheDirectories` holds the other side.
 
-**Limit.** An image on the same machine and at the same path has all that the restarted original has, and that must collect. So it has no test. An image from before a node's first start with this release has no signs to compare.
+**Limit.** An image on the same machine and at the same path has all that the restarted original has, and that must collect. So it has no test. An image from before a node's first start with this release [has no signs to compare](image-of-the-last-release.md).

@@ -25,6 +25,7 @@ const (
 	// tenancyFile lies beside ownerFile, for the same reason.
 	tenancyFile    = "bucket.json"
 	tenancyVersion = 2
+	firstWithSigns = 2
 	// meetingRest is the pause between two questions about the peers' claims.
 	meetingRest = time.Second
 )
@@ -84,7 +85,8 @@ func openTenancy(
 	}
 	disk, signs := machine.Identify(t.dir), readMachineSigns("/", config.Dir)
 	imaged := t.note.Machine.differ(signs)
-	if t.note.Claims == nil || t.note.Disk != disk || imaged {
+	signless := t.note.Version < firstWithSigns // so this may be an image too
+	if t.note.Claims == nil || t.note.Disk != disk || imaged || signless {
 		t.note.Claims, t.note.Ended, t.note.Told = map[string]string{}, nil, ""
 	}
 	t.note.Version, t.note.Disk, t.note.Machine, t.note.Imaged = tenancyVersion, disk, signs, t.note.Imaged || imaged
@@ -170,7 +172,7 @@ func (t *tenancy) tell(claim string) {
 	}
 }
 
-// judgeTold ends the claim that the ledger has told of, unless that was made elsewhere. The ledger may be an image.
+// judgeTold ends the claim that the ledger has told of, if that was made here. The ledger may be an image.
 func (t *tenancy) judgeTold(ctx context.Context) error {
 	claim := t.told()
 	if claim == "" {
@@ -181,10 +183,10 @@ func (t *tenancy) judgeTold(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", claim, err)
 	}
 	var theirs machineSigns
-	_ = json.Unmarshal(place, &theirs) // a claim of 0.10 has no signs
+	hasSigns := json.Unmarshal(place, &theirs) == nil // a claim of 0.10 has none
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.note.Told = ""; !theirs.differ(t.note.Machine) {
+	if t.note.Told = ""; hasSigns && !theirs.differ(t.note.Machine) {
 		t.note.Ended = append(t.note.Ended, claim)
 	}
 	t.save()

@@ -31,6 +31,7 @@
 | [A claim stayed once all directories that knew it were lost](../claims-of-lost-directories.md) | The ledger has each node's last claim. |
 | [An empty bucket passed if no cache node had its note](../empty-bucket-beside-empty-nodes.md) | The ledger keeps the anchors. |
 | [An image of a stopped cluster collected its original's objects](../image-collects-the-bucket.md) | A node notes signs of its machine and path, in its claim too. |
+| [So did an image of a stopped 0.10 cluster](../image-of-the-last-release.md) | A claim with no signs may be another cluster's. |
 | [An object that was cut between two chunks passed for a good copy](../object-cut-between-chunks.md) | Its SHA-256 is checked. |
 | [A restore took a disk's content for a node with a bucket](../restore-takes-disks-for-a-bucket.md) | It refuses, and the manual says what stays behind. |
 | [Hits reported a rotten object that one cache node had found](../one-nodes-finding-of-rot.md) | A note in the bucket tells all nodes. |
