@@ -9,3 +9,6 @@
 **Fix and cost.** The same as [for uploads](slow-uploads-hold-the-slots.md).
 
 **Test.** `TestAReadPassesSlowReadersThatHaveAllTheRoom`.
+
+It waits a minute, which only ends a hang. A slow reader's answer sleeps for over three minutes, and the test's two waits come to two at most. So without the kept room the read gets none, on any machine. With that room shut, the test failed.
+The answer at first slept for only 64 s, so a slow start could have let the test pass without the fix.

@@ -12,3 +12,5 @@
 
 **Tests.** `TestALargeWritePassesSlowUploadersThatHaveEverySlot`, the case "a batch, behind hundreds" of `TestSlowUploadersLeaveRoomInTransitForOthers`, and those in `inflight/kept_test.go`.
 The two tests that waiting in line is progress now fill the kept room too, or their writer would not wait.
+
+These tests wait a minute, where the tester's script allowed seconds. That minute only ends a hang. The slow uploaders send nothing until the test is over, so without the kept room the write never gets any, on any machine. With that room shut, both tests of a node failed.

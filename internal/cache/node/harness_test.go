@@ -260,7 +260,7 @@ type tricklingConn struct {
 func (c *tricklingConn) Write(data []byte) (int, error) {
 	if len(data) >= slowPiece/2 {
 		c.begun.Do(func() { c.machine.trickling.Add(1) })
-		time.Sleep(time.Second)
+		time.Sleep(3 * time.Second) // so a chunk takes three times as long as anything is waited for
 	}
 	return c.Conn.Write(data)
 }
