@@ -18,7 +18,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Leaving out what git ignores](ignored-files.md) | The index spares git the tracked files, and it judges the rest after they are listed. |
 | [Git's answers for a translated project](git-answers.md) | A stand-in gives stored answers, or fails the step. An outline of the history lets git describe it. |
 | [The look for a keyed build's sources](keyed-builds.md) | It runs beside the scan, and asks one node about each blob. |
-| [One question for an upload's marks](one-question-for-an-upload.md) | A near client makes three round trips, and the scan goes depth first. The rest of its time is at the floor. |
+| [One question for an upload's marks](one-question-for-an-upload.md) | Reverted, since slow links paid for it. The scan goes depth first, and the rest of a client's time is at the floor. |
 | [A key that starts a new build](building-again.md) | A row names the key's present build, and a random number keeps one command to one build. |
 | [Any target from one recipe](daily-work.md) | The client derives a recipe whose generator has a goal. All goals share their edges. |
 | [Tests that wait only for what they need](daily-tests.md) | The client goes in rounds. A test gets all that can be built, and a chosen one reports what it has looked for. |

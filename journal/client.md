@@ -103,7 +103,7 @@ A proxy put 50 ms between all of 3 schedulers, 32 cache nodes, 2 builders and th
 | evaluating the generated recipe | 2 to 4 |
 
 A question now covers the levels below it while they hold at most 64 trees, which takes in the recipe, the root and its children. The upload took 0.41 to 0.45 s, against 0.50 to 0.55 s.
-Asking about all 2,570 directories at once would save two more, for 7,700 look-ups a build, or as many requests to a bucket. It was not built then. [It now is](one-question-for-an-upload.md), where the nodes are near and have disks.
+Asking about all 2,570 directories at once would save two more, for 7,700 look-ups a build, or as many requests to a bucket. It was not built then. It was later [built and reverted](one-question-for-an-upload.md).
 
 I expected the trips or the handshakes to be the loss. But all of them, at 2.5 ms, come to under 0.1 s. The rest is hashing, and that is at its floor. CPU time for each of 20 processes at once, two runs:
 

@@ -1,6 +1,6 @@
 # One question for an upload's marks
 
-**Outcome.** An upload makes three round trips where it made four to six, if the cache nodes are near and have disks. The rest of the client's time is at its floor, or nearly.
+**Outcome.** Built, and reverted. It made three round trips of four to six, but [cost a slow link 13 s for an unchanged tree](bugs/unchanged-tree-on-a-slow-link.md). The depth-first scan stays, and was not measured without the question. The rest of the client's time is at its floor, or nearly.
 
 **The problem.** In [the Day on 1,000 builders](where-the-time-goes.md), an upload took 0.19 s at the median and 1.07 s at p99. Earlier runs had shown 0.08 s.
 
@@ -23,12 +23,12 @@ A question about hundreds of blobs needs nearly every node's answer. So a round 
 | As it was: the marks level by level, then the files of changed directories, then the write | 4 to 6 | |
 | Upload finished directories during the scan | 2 to 5 | No. Nothing may leave before git has judged every directory, and before the recipe is known to be sound. |
 | Only ask during the scan | 2 or 3 | No. It takes two only if none of the commit's six changed directories is hashed late. On a busy cache, the handshakes also take most of the scan. |
-| **Ask for the marks of all directories at once** | 3 | Chosen. |
+| **Ask for the marks of all directories at once** | 3 | Chosen, and then reverted. |
 | Also write, unasked, the files that were changed last | 2, or 3 on a new clone | No. It would look better under `load`, which uses its clones again, than in a CI job. |
 | Also write, unasked, all files of the changed directories | 2 | Not built. That is about 1 MB, which a slow link would pay for. It is the next thing to try. |
 
-**Cost.** The question has 250 KB for 2,570 directories, where the old ones had about 50. So it is put only if some node has had a round trip under 10 ms, and for at most 8,192 directories. A link that is both near and slow pays for those bytes.
-A bucket would take a request for each, so its gateways refuse the question, and the client goes level by level. Those of 0.10 do not know to refuse.
+**Cost.** The question had 250 KB for 2,570 directories, where the old ones have about 50. So it was put only if some node has had a round trip under 10 ms, and for at most 8,192 directories. A link that is both near and slow paid for those bytes, which we wrongly took for bearable.
+A bucket would take a request for each, so its gateways refused the question.
 
 ## A look that was not beside the scan
 

@@ -40,7 +40,7 @@ type Client struct {
 	alive      context.Context // ends at Close
 	close      context.CancelFunc
 	site       *site         // or nil
-	near, far  time.Duration // see nearRoundTrip and farRoundTrip
+	far        time.Duration // see farRoundTrip
 
 	gateways  atomic.Bool             // a node has said that they share a bucket
 	quickest  atomic.Pointer[[]*node] // to answer Reachable
@@ -79,7 +79,7 @@ type node struct {
 // called. The client calls it before it reports a blob as missing.
 func Follow(credential trust.Credential, roster *cluster.Roster, refresh func(context.Context) error, patience time.Duration) (*Client, error) {
 	c := &Client{credential: credential, roster: roster, refresh: refresh, patience: patience, spread: int(rand.Int32()), connected: map[string]*node{}}
-	c.near, c.far = nearRoundTrip, farRoundTrip
+	c.far = farRoundTrip
 	c.alive, c.close = context.WithCancel(context.Background())
 	if _, err := c.view(); err != nil {
 		c.Close()

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -100,7 +99,6 @@ func (c *Client) ConfirmMissing(ctx context.Context, refs []content.Ref) error {
 // A scrutiny says which copies count.
 type scrutiny struct {
 	marked, verify, uploading bool
-	ahead                     bool // as in wire.HasRequest
 	// unread, if not nil, is told of each copy that cannot be read for now.
 	unread func(node string, digest content.Digest)
 	// early, if not nil, gets the digest of each copy whose stamp is earlier than the caller's terms call for.
@@ -148,11 +146,8 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			}
 			response, err := f.node.Has(ctx, &wire.HasRequest{
 				Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading,
-				Backdate: backdate, TellEarly: how.early != nil, Ahead: how.ahead,
+				Backdate: backdate, TellEarly: how.early != nil,
 			})
-			if errors.Is(err, chunk.ErrWriteOnce) {
-				err = errGateways
-			}
 			for _, i := range response.GetEarly() {
 				if how.early != nil && int(i) < len(f.Blobs) {
 					how.early.Store(batches[index][f.Blobs[i]].Digest, nil)

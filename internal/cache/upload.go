@@ -2,17 +2,14 @@ package cache
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 const (
@@ -25,12 +22,9 @@ const (
 	blindTreeBytes = 1 << 20
 	// lookAhead is how many trees a question may name, to cover levels that it has not come to.
 	lookAhead = 64
-	// A client in the same building asks about all trees at once, if they are at most nearLookAhead. A busy node takes
-	// as long to get to a question as to answer one of thousands. See journal/one-question-for-an-upload.md.
-	nearLookAhead, nearRoundTrip = questionBlobs, 10 * time.Millisecond
 )
 
-// Upload implements content.Store. It descends, by as many levels in a round trip as the link allows, into
+// Upload implements content.Store. It descends a level or a few in each round trip into
 // the trees that are not marked as whole, and then writes all that is missing at once.
 //
 // The request to a slow node may still be reading a large blob after Upload has returned.
@@ -50,13 +44,6 @@ func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []con
 	for {
 		copies := c.latest.Load().copies()
 		u := &upload{client: c, bundle: bundle, thorough: thorough, marked: map[content.Digest]bool{}}
-		if usual && !tiny && content.IsUrgent(ctx) && !c.gateways.Load() && c.isNear() {
-			if err := u.ask(ctx, bundle.Trees(nearLookAhead), true); errors.Is(err, chunk.ErrWriteOnce) {
-				c.gateways.Store(true)
-			} else if err != nil {
-				return nil, err
-			}
-		}
 		if err := u.descend(ctx, roots, usual && !tiny); err != nil {
 			return nil, err
 		}
@@ -120,9 +107,8 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 				seen[ref.Digest], trees = true, append(trees, ref)
 			}
 		}
-		isUnasked := func(tree content.Ref) bool { _, known := u.marked[tree.Digest]; return !known }
 		// The last few files are not worth a round trip of their own.
-		if trustMarks && slices.ContainsFunc(trees, isUnasked) && !isTiny(u.bundle, trees) {
+		if trustMarks && !isTiny(u.bundle, trees) {
 			if err := u.askMarks(ctx, trees); err != nil {
 				return err
 			}
@@ -165,29 +151,14 @@ func (u *upload) askMarks(ctx context.Context, trees []content.Ref) error {
 		level = slices.DeleteFunc(distinct(level), func(tree content.Ref) bool { _, known := u.marked[tree.Digest]; return known })
 		asked = append(asked, level...)
 	}
-	return u.ask(ctx, asked, false)
-}
-
-func (u *upload) ask(ctx context.Context, trees []content.Ref, ahead bool) error {
-	unmarked, err := u.client.absent(ctx, trees, scrutiny{marked: true, uploading: true, ahead: ahead}, &u.receipts)
-	if err != nil {
-		return err
-	}
-	for _, tree := range trees {
+	unmarked, err := u.client.absent(ctx, asked, scrutiny{marked: true, uploading: true}, &u.receipts)
+	for _, tree := range asked {
 		u.marked[tree.Digest] = true
 	}
 	for _, tree := range unmarked {
 		u.marked[tree.Digest] = false
 	}
-	return nil
-}
-
-// isNear goes by the best round trip that any node has had, since load lengthens the others.
-func (c *Client) isNear() bool {
-	return !rpc.IsNarrow() && slices.ContainsFunc(c.latest.Load().serving.nodes, func(n *node) bool {
-		least := n.connection.LeastRoundTrip()
-		return 0 < least && least < c.near
-	})
+	return err
 }
 
 // subtrees returns the trees just below a level, or nil if there are more than limit.

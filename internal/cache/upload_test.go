@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -20,8 +19,7 @@ import (
 // A loneNode is a whole cache, in which all trees are marked. It notes its calls.
 type loneNode struct {
 	wire.UnimplementedCacheServer
-	isGateway bool
-	held      *content.Bundle
+	held *content.Bundle
 
 	mu    sync.Mutex
 	calls []string
@@ -34,9 +32,6 @@ func (n *loneNode) note(call string, blobs int) {
 }
 
 func (n *loneNode) Has(_ context.Context, request *wire.HasRequest) (*wire.HasResponse, error) {
-	if n.isGateway && request.GetAhead() {
-		return nil, chunk.ErrWriteOnce
-	}
 	response := &wire.HasResponse{Incarnation: 1}
 	digests, _ := wire.UnpackDigests(request.GetDigests())
 	for _, digest := range digests {
@@ -87,39 +82,27 @@ func checkout(edit string) (*content.Bundle, content.Ref) {
 	return bundle, level[0].Ref
 }
 
-func TestANearClientAsksForAllMarksAtOnceUnlessEachCostsARequest(t *testing.T) {
-	const inTurn = "[marks 11 marks 10 has 103 write 4]"
-	for name, c := range map[string]struct {
-		far, gateway bool
-		calls        string
-	}{
-		"near":    {calls: "[marks 111 has 103 write 4]"},
-		"far":     {far: true, calls: inTurn},
-		"gateway": {gateway: true, calls: inTurn},
-	} {
-		t.Run(name, func(t *testing.T) {
-			farm, node := rpctest.NewCluster(t, 1, 1), &loneNode{isGateway: c.gateway}
-			node.held, _ = checkout("")
-			policy := rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}}
-			farm.Serve(farm.Caches[0], trust.RoleCache, policy, func(s *grpc.Server) { wire.RegisterCacheServer(s, node) })
-			client, err := NewClient(farm.Credential("ada", trust.RoleUser), farm.Caches, time.Minute)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer client.Close()
-			if client.near = time.Hour; c.far {
-				client.near = 0
-			}
-			if err := client.Reachable(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			bundle, root := checkout("an edit")
-			if _, err := client.Upload(content.Urgently(t.Context()), bundle, []content.Ref{root}); err != nil {
-				t.Fatal(err)
-			}
-			if fmt.Sprint(node.calls) != c.calls {
-				t.Errorf("the calls were %v", node.calls)
-			}
-		})
+// The round trip is that of loopback, which says nothing of how much a link carries.
+func TestAnUploadAsksOnlyAboutWhatIsNearItsChanges(t *testing.T) {
+	for edit, calls := range map[string]string{"": "[marks 11]", "an edit": "[marks 11 marks 10 has 103 write 4]"} {
+		farm, node := rpctest.NewCluster(t, 1, 1), new(loneNode)
+		node.held, _ = checkout("")
+		farm.Serve(farm.Caches[0], trust.RoleCache, rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}},
+			func(s *grpc.Server) { wire.RegisterCacheServer(s, node) })
+		client, err := NewClient(farm.Credential("ada", trust.RoleUser), farm.Caches, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { client.Close() })
+		if err := client.Reachable(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		bundle, root := checkout(edit)
+		if _, err := client.Upload(content.Urgently(t.Context()), bundle, []content.Ref{root}); err != nil {
+			t.Fatal(err)
+		}
+		if fmt.Sprint(node.calls) != calls {
+			t.Errorf("with %q, the calls were %v", edit, node.calls)
+		}
 	}
 }

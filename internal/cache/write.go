@@ -20,7 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// errGateways ends a round that took the nodes for disks.
+// errGateways ends a round that wrote to several nodes.
 var errGateways = sourceError{chunk.ErrWriteOnce}
 
 // ErrFull reports that too few nodes have room. Calls wait for room before they give it, but for RefusedWhenFull.

@@ -81,20 +81,6 @@ func (b *Bundle) Len() int {
 	return len(b.blobs)
 }
 
-// Trees returns those that were added, but for the empty one, or nil if there are more than limit.
-func (b *Bundle) Trees(limit int) (trees []Ref) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, blob := range b.blobs {
-		if blob.Below != nil && blob.Size > 0 {
-			if trees = append(trees, blob.Ref); len(trees) > limit {
-				return nil
-			}
-		}
-	}
-	return trees
-}
-
 // Get returns the blob with that digest, or nil.
 func (b *Bundle) Get(digest Digest) *Blob {
 	b.mu.Lock()

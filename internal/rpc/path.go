@@ -49,12 +49,6 @@ func (p *Path) RoundTrip() (roundTrip time.Duration) {
 	return roundTrip
 }
 
-// LeastRoundTrip returns the shortest that the connection has lately had, or 0 if there is none.
-func (p *Path) LeastRoundTrip() (least time.Duration) {
-	p.inspect(func(_ *socket, info *tcpInfo) { least = time.Duration(info.Min_rtt) * time.Microsecond })
-	return least
-}
-
 // Backlog returns how long what was on its way at an earlier call has gone unacknowledged, though the peer's
 // own data still arrives. It shows a full uplink before the first delayed round trip has ended.
 func (p *Path) Backlog() (backlog time.Duration) {

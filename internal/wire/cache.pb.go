@@ -376,10 +376,7 @@ type HasRequest struct {
 	// With `receipt`: stamp with this period, if it is not 0 and earlier than the present. See content.Terms.
 	Backdate uint32 `protobuf:"varint,22,opt,name=backdate,proto3" json:"backdate,omitempty"`
 	// Without `receipt`: name the blobs that are here, and whose stamp a receipt would raise.
-	TellEarly bool `protobuf:"varint,23,opt,name=tell_early,json=tellEarly,proto3" json:"tell_early,omitempty"`
-	// Most of these are asked about only to save round trips. A gateway to a bucket, which pays for each, refuses that
-	// as it does a write without `once`.
-	Ahead         bool `protobuf:"varint,24,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	TellEarly     bool `protobuf:"varint,23,opt,name=tell_early,json=tellEarly,proto3" json:"tell_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,13 +470,6 @@ func (x *HasRequest) GetBackdate() uint32 {
 func (x *HasRequest) GetTellEarly() bool {
 	if x != nil {
 		return x.TellEarly
-	}
-	return false
-}
-
-func (x *HasRequest) GetAhead() bool {
-	if x != nil {
-		return x.Ahead
 	}
 	return false
 }
@@ -1492,7 +1482,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\tR\x06anchor\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\tR\x05claim\"\xad\x02\n" +
+	"\x05claim\x18\x03 \x01(\tR\x05claim\"\x97\x02\n" +
 	"\n" +
 	"HasRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
@@ -1505,8 +1495,7 @@ const file_cache_proto_rawDesc = "" +
 	"ownedUnder\x88\x01\x01\x12\x1a\n" +
 	"\bbackdate\x18\x16 \x01(\rR\bbackdate\x12\x1d\n" +
 	"\n" +
-	"tell_early\x18\x17 \x01(\bR\ttellEarly\x12\x14\n" +
-	"\x05ahead\x18\x18 \x01(\bR\x05aheadB\x0e\n" +
+	"tell_early\x18\x17 \x01(\bR\ttellEarlyB\x0e\n" +
 	"\f_owned_under\"\xd1\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +

@@ -58,8 +58,7 @@ func Announced(header metadata.MD) int64 {
 	return max(size, UnannouncedBytes)
 }
 
-// ErrWriteOnce is how a gateway to a bucket refuses a write that goes to other nodes too, and a question that looks far
-// ahead.
+// ErrWriteOnce is how a gateway to a bucket refuses a write that goes to other nodes too.
 var ErrWriteOnce = status.Error(codes.FailedPrecondition, "the cache nodes share a bucket: write to one of them")
 
 // ErrTransitFull is how a node turns a write away unread, while the bytes of others are on their way to it.

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
-	"github.com/quarrylabs/quarry/internal/cache/chunk"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestOneNodeRenewsEachBlobInABucket(t *testing.T) {
@@ -41,9 +38,6 @@ func TestOneNodeRenewsEachBlobInABucket(t *testing.T) {
 	}
 	for _, m := range f.nodes {
 		m.awaitSynced()
-	}
-	if _, err := f.nodes[0].direct.Has(t.Context(), &wire.HasRequest{Ahead: true}); !errors.Is(err, chunk.ErrWriteOnce) {
-		t.Errorf("a question that looks ahead, at a request for each blob, got %v", err)
 	}
 	client, tr := f.client(patient), newTree(files(1, 30, 100)...)
 	tr.upload(t, client)

@@ -75,8 +75,6 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		return nil, errMalformed
 	} else if caller := rpc.Caller(ctx); request.GetReceipt() && caller.Role == trust.RoleViewer { // it would stamp them
 		return nil, rpc.OnlyReads(caller)
-	} else if request.GetAhead() && n.bucket != nil {
-		return nil, chunk.ErrWriteOnce
 	}
 	if err := n.awaitBucket(ctx); err != nil {
 		return nil, err

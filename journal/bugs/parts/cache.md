@@ -77,6 +77,7 @@
 | [A pin, a failover or a division lost the logs of attempts and of stopped steps](../logs-named-only-in-timings.md) | The ledger names them. |
 | [With `--retain`, a slow upload gave up early](../backdated-upload-gave-up.md) | A backdated upload proves nothing about the retention time. |
 | [Forty uploads behind one slow link held up every large output](../slow-uploads-hold-the-slots.md) | Room is kept for links that have shown themselves quick. |
+| [An unchanged tree cost 790 KB on a slow link](../unchanged-tree-on-a-slow-link.md) | A short round trip does not show a wide link, so an upload descends level by level. |
 | [Slow readers took a cache node's whole budget](../slow-readers-hold-the-budget.md) | Likewise. |
 | [Merged directories count to nobody](../merges-have-no-payer.md) | open |
 | [The outputs of speculated steps count to nobody, and ignore `--retain`](../guesses-have-no-terms.md) | open |
