@@ -79,8 +79,8 @@ func TestStalledDownloadsHoldLittleAndHoldUpNobody(t *testing.T) {
 	expectBounded(t, gateway, before, mostGrowth)
 }
 
+// It moves 2,600 MiB within one patience, so no other test of this package runs beside it.
 func TestSmallAnswersThatStallHoldLittleAndHoldUpNobody(t *testing.T) {
-	t.Parallel()
 	c := up(t, "--builders", "1", "--schedulers", "1", "--caches", "1")
 	w, s, gateway := c.Workspace(t), open(t, c), c.Role("gateway")[0]
 	blob := noise(500 << 10)
