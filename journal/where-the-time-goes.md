@@ -65,3 +65,45 @@ So nothing waits for a disk or a slot, and no scheduler's loop was over a third 
 
 Staging, recording, the upload and the schedulers' queues have all changed. **Does Day still pass its gates, and which phases fell?** It is the same farm, with a new seed.
 Its five schedulers and some of its other machines then answer what one machine cannot: **with 1,000 stand-ins, what is the capacity, and what happens at twice that for five minutes?**
+
+## After the work, at 10da3d5e
+
+**Neither of two runs has a figure.** The first had seed 31877. After 950 builds its clients' machines ran out of room for their checkouts, since git's objects grow with each commit, and it printed nothing. Give them more than 16 GB.
+The second had seed 31878 and followed on the same cluster, so its builders were not cold. Every output was right, and nothing was refused, moved or evaluated again. But **it missed a gate**: 1,175,088 executions for 1,175,047 steps.
+
+All 41 were links or packaging that [waited over a second for their files](bugs/held-up-steps-run-twice.md), on seven machines. The three with the most were idle for their disks 2 to 4% of the time, where no machine of the first table passed 1%. So the kernel had probably dropped pages that the builder still trusted it to have. The run that broke off had three such steps, and the first table none. We do not know whether [the new bookings](keeping-bookings.md), which keep files waiting for longer, or the machines are to blame.
+
+What follows is therefore a finding, and no claim. The 917 small builds added 1.21 s at the median, which is 4.7 times the limit, and 3.42 s at p99. The best added 0.36 s. Half had ended at 175 s, 90% at 272.7 s and the last at 298.6 s, against 173, 271.8 and 298.0 with no added wait.
+
+| phase, ms | limit | mean before | mean now | half | 90% | last | hosts took |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the client hashes | 75 | 195 | 136 | 160 | 175 | 244 | 40 |
+| it uploads | 15 | 227 | 73 | 74 | 202 | 309 | 20 |
+| accepting and evaluating | 20 | 196 | 82 | 151 | 317 | 582 | 26 |
+| waiting for a slot, and the lease's way | 0 | −67 | 151 | 156 | 242 | 272 | |
+| staging inputs | 10 | 640 | **313** | 368 | 1,012 | 1,211 | 68 |
+| running, beyond the step's duration | 10 | 114 | 86 | 81 | 650 | 1,812 | 19 |
+| sealing outputs | 0 | 25 | 71 | 53 | 348 | 538 | 15 |
+| storing them | 70 | 209 | 157 | 267 | 488 | 562 | 36 |
+| messages | 25 | 252 with recording | 27 | 36 | 92 | 4,950 | 8 |
+| recording | 25 | | 35 | 28 | 105 | 249 | 11 |
+| the end, and the client's exit | 10 | 102 | 48 | 37 | 99 | 129 | 15 |
+| **the added wait of all 917** | **260** | **1,815** | **1,211** | **1,212** | **2,118** | **7,089** | about 260 |
+
+Only the 30 slowest of the sample could be listed in time, so a phase's half and 90% are too high. The wait for a slot rose by about as much as messages and recording fell. Both compare the clocks of different machines, which may differ by that much, so we trust only their sum: 185 ms before, and 213 now. **That hop shows no gain.** The upload had [one question](one-question-for-an-upload.md), which has since been taken back.
+
+| machines, % up to the 90% | in programs | in the kernel | taken by hosts | idle for a disk | idle otherwise | some task waited for a processor | the disk was at work | Mbit/s in; out |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| builders' | 15 | 28 | 12 | 1 | 45 | 46 | 7 | 137; 303 |
+| cache nodes | 17 | 24 | 12 | 2 | 44 | 30 | 18 | 247; 947 |
+| schedulers | 16 | 15 | 14 | 1 | 54 | 13 | 23 | 44; 144 |
+| clients' | 6 | 11 | 5 | 0 | 78 | 6 | 0 | 5; 16 |
+
+Staging halved, and the cache nodes sent 28% less, as the model of bookings had said. The changes went in together, and the seeds and machines differ, so the farm does not say what each gave.
+
+**Why the last were last.** The nine slowest lost 4.0 of their 5.5 s to those repeated runs, whose first run counts as messages. Packaging's staging, which was the tail before, took them 66 ms.
+
+## What stands in the way
+
+The targets of 0.5 and 1 s are **missed**. Staging is still the largest phase, at a quarter. The phases probably share a cause: for 46% of the time some task on a builders' machine waits for a processor, since 20 builders and their tunnels share 8 cores, and hosts take an eighth. A herd starts a thousand links in a second there, and the kernel does not know which is critical.
+Next we would trace the repeated runs, which are the whole tail. Then come the 210 ms of messages, which need meters on one clock, and storing, which nobody has touched.
