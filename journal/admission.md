@@ -66,3 +66,32 @@ The builds in flight rose by two a second while next to none ended. That is the 
 So while that delay stands, the number of unfinished builds may no longer rise, and the delay refuses nothing below 32 builds, as in 0.10. **This mend has only a test by counts.**
 
 **Not run.** Five minutes, larger schedulers, separate machines, a scheduler killed in the middle, a host that steals a third of the time, and the two storms.
+
+## Five minutes on separate machines, at 28feb4f6
+
+    load stand-in-overload --seed 4471 --rate 12 --builds 7200 --time-scale 0.1 --timeout 240s
+
+This is one run, on five schedulers of 8 cores, nine cache nodes and eight drivers with 1,000 stand-ins. Release 0.10 collapsed under that rate in three minutes, with 2,090 builds in flight and 1,170 unfinished. Here **every gate passed**, and at most 131 were in flight. One evaluator lost 49% of its time to its host, fell behind the ledger, and twice had to fetch it.
+
+| | at 12 builds a second | at 24 | target |
+| --- | --- | --- | --- |
+| accepted | all 1,200 | 1,806 of 7,200 | |
+| steps a second | 15,200 | 23,000 | 0.9 of the capacity |
+| added p50; p99, s | 0.41; 2.97 | 1.41; 25.4 | a p99 of 5: **missed** |
+| repeated evaluations; replaced cells | 0; 0 | 11, from that evaluator; 0 | 0; 0 |
+| time to recover, s | | 36 | 10: **missed** |
+
+No scheduler passed 10 GiB of its 12. We did not search for the capacity, so the steps' row proves only that speed did not fall.
+**Builds a second did fall, from 12 to 6.** A refused commit still lands on the trunk, so each accepted build had 8.5% new steps in place of 3%. Refusing sheds little of this workload's work, and that is what stands in the way: the steps that 24 commits a second bring are more than these schedulers can record.
+
+## On one machine, beside 0.10
+
+A quiet machine of 32 cores ran 0.10 and 49bd23f7 in turn, three times, under one driver. Each scheduler had one processor. The flags were `--builders 125 --slots 256 --time-scale 0.1 --timeout 60s --seed 1`, and both cases ran at once on processors of their own.
+**Eleven of the twelve runs missed a gate**, with builds unfinished after 60 s, so these are findings and no figures.
+
+| | unfinished, 0.10 | unfinished, new | steps a second, 0.10 | new |
+| --- | --- | --- | --- | --- |
+| five schedulers, `--rate 5 --times 2 --builds 750` | 5; 29; 11 | 9; 10; 0 | 5,500; 4,400; 5,500 | 6,000; 5,800; 5,700 |
+| three, `--rate 3 --times 4 --builds 720` | 19; 355; 96 | 15; 13; 3 | 4,400; 4,700; 5,300 | 6,100; 5,100; 5,900 |
+
+So the new design is steadier, but a few builds waited over five times as long as the median. That was not traced.

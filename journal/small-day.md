@@ -78,3 +78,7 @@ Both are the reading of a step's inputs into the kernel before it starts. In 0.9
 Two of the last builds also waited 79 and 145 ms for a record, which we did not trace. Those packaging steps ran on two of the four builders. We did not run 0.9 beside it, so that the reading is the difference rests on the code.
 
 **The edit of a comment** is the second configure of `load main`, and the first whose lease has a read set. With 18,000 files it staged in 59 ms, and the third in 9 ms on the same builder. By the code, the builder reads the whole set ahead, though its last run has just read it. So that is paid once, and by whichever edit comes first.
+
+## Beside 0.10, after the work on staging
+
+`small-day --seed 90417` ran under one driver on a quiet machine of 32 cores, with 0.10 and 10da3d5e in turn. Every gate passed. [The manual](../docs/performance.md#since-010) has the runs. Their ranges overlap, so **no gain is shown**. The tail of 0.6 to 0.7 s that 0.10 had shown on this seed came only in its first run here, in which the processors waited 33 s for their host, against 3 to 12 in the others.
