@@ -12,6 +12,7 @@ Every accepted build began at once. Under overload each got a thinner slice of t
 - A build that leaves the line has a *place* until it has walked its graph, and its wants are on their way. One more may work than there are processors. Only one may while the builds that are under way queue for those.
 - The line gives out half of the builds' memory, and three quarters of that for wants. The second is the cap on open wants: about 10 million for each of five schedulers by default, or 330 waiters of a rebuild of 30,000 steps.
 - A build that gets nowhere loses its place after 1 s. After 5 s its memory counts as free, and it is evicted if that is needed.
+- Lower priorities, and builds that wait for builders, [keep nobody out of a fair share](bugs/waiting-builds-shut-the-line.md).
 
 | option | verdict |
 | --- | --- |

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 //     processors and slow cells both stop the line, and the builds that are under way come first.
 //   - Builds that get nowhere hold up nobody. They lose their places, and their memory counts as free.
 //   - No user's builds take all the memory.
+//   - Builds of a lower priority keep nobody out of it. Those that wait for builders keep no user out of a fair share.
 const (
 	// smallSteps is how many steps and outputs the recipes of a build may have that never waits.
 	smallSteps = 1024
@@ -23,6 +25,9 @@ const (
 	placeTicks = 10
 	// dormantTicks is how long a build must have had no news until others may have its memory.
 	dormantTicks = 50
+	// idleTicks is how long a build must have waited for builders to count as idle, though it has news. That is less
+	// than a line takes to be overdue. A tick at work undoes placeTicks of them.
+	idleTicks = 20
 	// floodBuilds is the most that a user may have in line without flooding it.
 	floodBuilds = 32
 )
@@ -52,6 +57,9 @@ type share struct {
 	builds int
 	line   []*build // the oldest first
 	held   int64    // the memory of those that are neither in line nor dormant
+	// As of the last tick: the part of that which waits for builders, and what weigh has found.
+	idle            int64
+	entitled, stuck bool
 }
 
 // A turn is one build's part in the line.
@@ -62,6 +70,7 @@ type turn struct {
 	walking bool  // it has not come to rest since
 	steps   int   // in the recipes that it has asked to open
 	quiet   int   // the ticks since it got anywhere
+	rested  int   // see idleTicks
 	counted int64 // in share.held
 }
 
@@ -115,6 +124,13 @@ func (l *line) vacate(b *build) {
 	if at := slices.Index(l.placed, b); at >= 0 {
 		l.placed = slices.Delete(l.placed, at, at+1)
 	}
+}
+
+func (b *build) priority() wire.Priority {
+	if b.share == nil {
+		return wire.Batch
+	}
+	return b.share.priority
 }
 
 func (b *build) isDormant() bool { return b.quiet >= dormantTicks }
@@ -198,11 +214,11 @@ func (s *Shard) hasPlace() bool {
 
 // next returns the build whose turn it is, or nil. That goes by priority, and then by age, since a build that is
 // evaluated beside its neighbours costs a tenth as much. But users who flood the line get only every other turn.
-func (s *Shard) next() *build {
+func (s *Shard) next(may func(*share) bool) *build {
 	var best *share
 	yields := func(sh *share) int { return count(s.line.flooded && sh.floods()) }
 	for sh := range s.line.waiting {
-		if !s.hasFilledItsPart(sh) && (best == nil || cmp.Or(
+		if may(sh) && !s.hasFilledItsPart(sh) && (best == nil || cmp.Or(
 			cmp.Compare(best.priority, sh.priority), yields(sh)-yields(best), byAge(sh.line[0], best.line[0]),
 		) < 0) {
 			best = sh
@@ -216,25 +232,77 @@ func (s *Shard) next() *build {
 
 func (sh *share) floods() bool { return len(sh.line) > floodBuilds }
 
-// advance lets builds leave the line for as long as there is room. An evicted one gets all that it needed last time,
-// so that such builds do not evict each other in turn.
+// advance lets builds leave the line for as long as there is room.
 func (s *Shard) advance() {
-	for l := &s.line; len(l.waiting) > 0 && s.free() > 0 && s.hasPlace(); {
-		b := s.next()
-		if b == nil || b.evaluation == nil && !s.makeRoom(b.peak, lastHandle) {
+	for len(s.line.waiting) > 0 && s.free() > 0 && s.hasPlace() {
+		if !s.admit(s.next(func(*share) bool { return true })) {
 			return
 		}
-		l.flooded = b.share.floods()
-		l.leave(b)
-		reserved := max(b.peak, min(int64(b.steps)*bytesPerStep, s.lineBudget()/4))
-		if b.evaluation == nil {
-			s.start(b)
-		}
-		e := b.evaluation
-		b.large, b.walking, b.quiet, e.reserved, l.placed = true, true, 0, reserved, append(l.placed, b)
-		s.charge(e, max(e.bytes, reserved))
-		s.wake(e)
 	}
+}
+
+// admit lets a build leave the line, unless it is nil or there is no room. An evicted one gets all that it needed last
+// time, so that such builds do not evict each other in turn.
+func (s *Shard) admit(b *build) bool {
+	if b == nil || b.evaluation == nil && !s.makeRoom(b.peak, lastHandle) {
+		return false
+	}
+	l := &s.line
+	l.flooded = b.share.floods()
+	l.leave(b)
+	reserved := max(b.peak, min(int64(b.steps)*bytesPerStep, s.lineBudget()/4))
+	if b.evaluation == nil {
+		s.start(b)
+	}
+	e := b.evaluation
+	b.large, b.walking, b.quiet, b.rested, e.reserved, l.placed = true, true, 0, 0, reserved, append(l.placed, b)
+	s.charge(e, max(e.bytes, reserved))
+	s.wake(e)
+	return true
+}
+
+// weigh finds the shares in line that are entitled to memory even if none is free. They get it from the half that is
+// kept back. Lower priorities do not count against a share. If most of the rest waits for builders, it may have its
+// fair part of what higher priorities leave, or of a tenth. Otherwise the line moves, and its order is worth more.
+// All that is due fits at once, so entitled builds do not evict each other in turn.
+func (s *Shard) weigh() {
+	var held, idle int64 // at this priority and above
+	for priority := wire.Urgent; priority >= wire.Batch; priority-- {
+		var demands []int64
+		left := max(s.lineBudget()-held, s.lineBudget()/10)
+		for _, sh := range s.line.shares {
+			if sh.priority == priority {
+				held, idle, demands = held+sh.held, idle+sh.idle, append(demands, sh.demand())
+			}
+		}
+		level := fairLevel(demands, left)
+		for sh := range s.line.waiting {
+			if sh.priority == priority {
+				sh.stuck = idle > held/2
+				sh.entitled = held < s.lineBudget() || sh.stuck && sh.demand() <= level
+			}
+		}
+	}
+}
+
+// demand is what a share would hold with its next build.
+func (sh *share) demand() int64 {
+	if len(sh.line) == 0 {
+		return sh.held
+	}
+	return sh.held + max(sh.line[0].peak, int64(sh.line[0].steps)*bytesPerStep)
+}
+
+// fairLevel returns the most that each gets of a budget, if those who ask for less leave the rest to the others.
+func fairLevel(demands []int64, budget int64) int64 {
+	slices.Sort(demands)
+	for i, demand := range demands {
+		if level := budget / int64(len(demands)-i); demand > level {
+			return level
+		}
+		budget -= demand
+	}
+	return math.MaxInt64
 }
 
 // offerProcessor says that an evaluation needs none for a while.
@@ -254,6 +322,9 @@ func (s *Shard) settle(b *build) {
 // tickLine takes all builds.
 func (s *Shard) tickLine(builds []*build) {
 	l, idle := &s.line, int64(0)
+	for _, sh := range l.shares {
+		sh.idle = 0
+	}
 	for _, b := range builds {
 		if b.quiet++; b.evaluation != nil && Activity(b.evaluation.activity.Load()) == AwaitingProcessor {
 			b.quiet = 0
@@ -261,12 +332,20 @@ func (s *Shard) tickLine(builds []*build) {
 		if s.recount(b); b.quiet == placeTicks {
 			l.vacate(b)
 		}
-		if b.quiet >= placeTicks {
-			idle += b.counted
+		if b.rested = min(b.rested+1, dormantTicks); b.evaluation != nil && b.evaluation.busy {
+			b.rested = max(b.rested-1-placeTicks, 0)
+		}
+		if b.share != nil && (b.quiet >= placeTicks || b.rested >= idleTicks) {
+			idle, b.share.idle = idle+b.counted, b.share.idle+b.counted
 		}
 	}
 	l.stuck = idle > l.held/2
 	s.advance()
+	for len(l.waiting) > 0 {
+		if s.weigh(); !s.hasPlace() || !s.admit(s.next(func(sh *share) bool { return sh.entitled })) {
+			break
+		}
+	}
 	l.standing = 0
 	for sh := range l.waiting {
 		l.standing += len(sh.line) * count(s.awaited(sh) != BehindOthers)
@@ -277,10 +356,12 @@ func (s *Shard) tickLine(builds []*build) {
 // part, or most memory waits for builders.
 func (s *Shard) awaited(sh *share) Activity {
 	switch {
-	case s.hasFilledItsPart(sh) || s.free() <= 0 && s.line.stuck:
+	case s.hasFilledItsPart(sh):
 		return BehindOthers
-	case s.free() <= 0:
-		return AwaitingMemory
+	case s.free() > 0 || sh.entitled:
+		return AwaitingProcessor
+	case sh.stuck:
+		return BehindOthers
 	}
-	return AwaitingProcessor
+	return AwaitingMemory
 }

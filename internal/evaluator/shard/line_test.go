@@ -236,3 +236,130 @@ func TestABuildInLineFetchesNoPagesAndWantsNothing(t *testing.T) {
 		t.Errorf("one that has room takes %d bytes, and one in line %d", passed.build.peak, held.build.peak)
 	}
 }
+
+// walkBytes is what the line expects of a build that arrives.
+const walkBytes = 40_000 * bytesPerStep
+
+// follow has the builds that hold memory get a result three times a second, as behind a chain of short steps.
+func (h *host) follow(ticks int) {
+	for i := range ticks {
+		for _, b := range h.sorted() {
+			if i%3 == 0 && !b.inLine {
+				h.noteProgress(b)
+			}
+		}
+		h.tick(1)
+	}
+}
+
+// crowd fills the line's memory, and the line, with three users' builds.
+func (h *host) crowd(priority wire.Priority) (all []*Evaluation) {
+	for i := range 180 {
+		all = append(all, h.arrive(strconv.Itoa(i%3), priority))
+	}
+	h.walkAll(all, walkBytes)
+	return all
+}
+
+func TestALowerPriorityKeepsNobodyOutOfMemoryAndIsEvictedFirst(t *testing.T) {
+	h := newHost(t)
+	batch := h.crowd(wire.Batch)
+	inLine, normal := h.Usage().InLine, h.crowd(wire.Normal)
+	for range 40 {
+		h.follow(1)
+		h.walkAll(normal, walkBytes)
+	}
+	urgent := h.arrive("0", wire.Urgent)
+	if h.follow(1); waits(urgent) || h.Usage().InLine != 2*inLine {
+		t.Fatalf("the urgent build waits: %v, and %d are in line, not %d", waits(urgent), h.Usage().InLine, 2*inLine)
+	}
+	h.walk(urgent, h.config.BuildsBytes/4, 1)
+	evicted := func(e *Evaluation) bool { return e.build.evicted }
+	if slices.ContainsFunc(normal, evicted) || !slices.ContainsFunc(batch, evicted) {
+		t.Error("the batch builds were not the ones to be evicted")
+	}
+}
+
+func TestBuildsBehindAChainLeaveOthersTheirShareAndGetNobodyRefused(t *testing.T) {
+	h := newHost(t)
+	all := h.crowd(wire.Normal)
+	inLine, other := h.Usage().InLine, h.arrive("other", wire.Normal)
+	if h.follow(25); waits(other) {
+		t.Fatal("another user's build still waits")
+	}
+	h.walk(other, walkBytes, 1)
+	h.follow(4 * dormantTicks)
+	usage, last := h.Usage(), h.activity(all[179].build)
+	if usage.InLine != inLine || usage.Evictions > 0 || last != BehindOthers {
+		t.Errorf("with %d in line it came to %+v, and the last is at %v", inLine, usage, last)
+	}
+}
+
+func TestALowerPriorityHasATenthBesideBuildsThatWaitForBuilders(t *testing.T) {
+	h := newHost(t)
+	h.crowd(wire.Normal)
+	batch, walked := h.crowd(wire.Batch), 0
+	for range 100 {
+		h.follow(3)
+		walked += h.walkAll(batch, walkBytes)
+	}
+	if walked == 0 || int64(walked)*walkBytes > h.lineBudget()/10 {
+		t.Errorf("%d have left the line", walked)
+	}
+}
+
+func TestSharesLetInNoMoreThanTheMemoryHolds(t *testing.T) {
+	h := newHost(t)
+	h.crowd(wire.Normal)
+	others := h.arriveAll(200, func(i int) string { return fmt.Sprint("other", i%10) })
+	walked := 0
+	for range 200 {
+		h.follow(3)
+		walked += h.walkAll(others, walkBytes)
+	}
+	if walked == 0 || walked == len(others) || h.evictions > 0 {
+		t.Errorf("%d have left the line, with %d evictions", walked, h.evictions)
+	}
+}
+
+func TestBuildsThatKeepTheSchedulerBusyAreAnOverloadAndKeepTheOrder(t *testing.T) {
+	h := newHost(t)
+	all := h.crowd(wire.Normal)
+	other := h.arrive("other", wire.Normal)
+	for range 40 {
+		working := slices.DeleteFunc(slices.Clone(all), waits)
+		for _, e := range working {
+			h.wake(e)
+		}
+		h.follow(1)
+		for _, e := range working {
+			h.takeNews(e, evaluator.Progress{}, true)
+		}
+		h.follow(4)
+	}
+	if activity := h.activity(other.build); activity != AwaitingMemory {
+		t.Errorf("the youngest is at %v", activity)
+	}
+}
+
+func TestEvictedBuildsBehindAChainAreNoPressure(t *testing.T) {
+	h := newHost(t)
+	all := h.crowd(wire.Batch)
+	for range 4 {
+		h.tick(dormantTicks)
+		h.walkAll(all, walkBytes)
+	}
+	h.makeRoom(h.config.BuildsBytes, lastHandle)
+	for _, e := range all {
+		h.revive(e.build)
+	}
+	if h.advance(); h.Usage().Memory < 1 {
+		t.Fatalf("while they are all to be evaluated, it is at %+v", h.Usage())
+	}
+	for i := len(all); i < len(h.started); i++ {
+		h.walkAll(h.started[i:i+1], walkBytes)
+	}
+	if h.follow(25); h.Usage().InLine == 0 || h.Usage().Memory > 0.1 {
+		t.Errorf("once they only wait, it is at %+v", h.Usage())
+	}
+}

@@ -8,10 +8,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// The line keeps the budget from filling, unless builds are dormant, or grow by more than it has kept back. Then an
-// evaluation is evicted, since it can be derived again: first those that are dormant, then those that rest, the
-// youngest first, and then the one that asks. Its wants stay in the cells, and it joins the line once they are
-// answered, or sooner if there is room.
+// The line keeps the budget from filling, unless builds are dormant, or take more than it has kept back. Then an
+// evaluation is evicted, since it can be derived again: first those that are dormant, then those that rest, the lowest
+// priority and the youngest first, and then the one that asks. Its wants stay in the cells, and it joins the line once
+// they are answered, or sooner if there is room.
 //
 // Evaluations that hold little are never evicted, so large builds cannot stop small ones. Nor is the
 // oldest of those that are awake, so all end.
@@ -44,9 +44,9 @@ func (s *Shard) charge(e *Evaluation, bytes int64) {
 	}
 }
 
-// pressure counts what eviction cannot free.
+// pressure counts what eviction cannot free, and what evicted builds need, unless they only wait for builders.
 func (s *Shard) pressure() float64 {
-	bytes := s.memory.wants + s.line.peaks
+	bytes := s.memory.wants + s.line.peaks*int64(count(!s.line.stuck))
 	return max(float64(bytes)/float64(s.config.BuildsBytes), float64(s.memory.wants)/float64(s.memory.allowance))
 }
 
@@ -87,7 +87,7 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 		}
 	}
 	slices.SortFunc(resting, func(a, b *build) int {
-		return cmp.Or(count(b.isDormant())-count(a.isDormant()), byAge(b, a))
+		return cmp.Or(count(b.isDormant())-count(a.isDormant()), cmp.Compare(a.priority(), b.priority()), byAge(b, a))
 	})
 	// It goes on for a tenth more, so that the next growth need not look at every build again.
 	for ; len(resting) > 0 && s.memory.used+bytes > limit-limit/10; resting = resting[1:] {
