@@ -117,7 +117,7 @@
 | [Twice their capacity slows the schedulers down](../overload-collapses.md) | Builds wait in one line, and admission goes by it. |
 | [Builds that are accepted in an overload wait too long](../overload-waits-too-long.md) | open |
 | [Thousands of builds that waited for one step crawl behind it](../builds-behind-one-step-crawl.md) | open |
-| [Batch builds that waited for builders shut the line for urgent ones](../waiting-builds-shut-the-line.md) | fixed |
+| [Batch builds that waited for builders shut the line for urgent ones](../waiting-builds-shut-the-line.md) | Lower priorities do not count, and idle builds leave each user a share. |
 | [A failed test ran again after two new epochs](../second-epoch-forgets-a-failure.md) | The builder keeps the report until the ledger has the failure for every build. |
 | [A workspace step with one attempt ran twice after a failover](../large-failure-is-overtaken.md) | The cell waits for the failure's own fact. |
 | [After a failover, a user failed for another's flood](../failover-shares-a-lack-of-room.md) | A lack of room is kept for nobody. |
