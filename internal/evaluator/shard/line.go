@@ -57,8 +57,8 @@ type share struct {
 	builds int
 	line   []*build // the oldest first
 	held   int64    // the memory of those that are neither in line nor dormant
-	// As of the last tick: the part of that which waits for builders, and what weigh has found.
-	idle            int64
+	// As of the last tick: the parts of that which wait for builders and have never been in line, and what weigh found.
+	idle, small     int64
 	entitled, stuck bool
 }
 
@@ -192,7 +192,12 @@ func (s *Shard) lineBudget() int64 { return (s.config.BuildsBytes + 1) / 2 }
 
 func (s *Shard) free() int64 { return s.lineBudget() - s.line.held }
 
-func (s *Shard) hasFilledItsPart(sh *share) bool { return 4*sh.held >= 3*s.lineBudget() }
+// capped lets small builds count for half of the budget at most. They would retake all memory that comes free.
+func (s *Shard) capped(held, small int64) int64 { return held - max(small-s.lineBudget()/2, 0) }
+
+func (s *Shard) hasFilledItsPart(sh *share) bool {
+	return 4*s.capped(sh.held, sh.small) >= 3*s.lineBudget()
+}
 
 // mostPlaces leaves the processors enough to do while builds wait for the cache.
 func (s *Shard) mostPlaces() int { return 16 + 4*s.config.Processors }
@@ -266,20 +271,20 @@ func (s *Shard) admit(b *build) bool {
 // fair part of what higher priorities leave, or of a tenth. Otherwise the line moves, and its order is worth more.
 // All that is due fits at once, so entitled builds do not evict each other in turn.
 func (s *Shard) weigh() {
-	var held, idle int64 // at this priority and above
+	var held, idle, small int64 // at this priority and above
 	for priority := wire.Urgent; priority >= wire.Batch; priority-- {
 		var demands []int64
 		left := max(s.lineBudget()-held, s.lineBudget()/10)
 		for _, sh := range s.line.shares {
 			if sh.priority == priority {
-				held, idle, demands = held+sh.held, idle+sh.idle, append(demands, sh.demand())
+				held, idle, small, demands = held+sh.held, idle+sh.idle, small+sh.small, append(demands, sh.demand())
 			}
 		}
 		level := fairLevel(demands, left)
 		for sh := range s.line.waiting {
 			if sh.priority == priority {
 				sh.stuck = idle > held/2
-				sh.entitled = held < s.lineBudget() || sh.stuck && sh.demand() <= level
+				sh.entitled = s.capped(held, small) < s.lineBudget() || sh.stuck && sh.demand() <= level
 			}
 		}
 	}
@@ -323,7 +328,7 @@ func (s *Shard) settle(b *build) {
 func (s *Shard) tickLine(builds []*build) {
 	l, idle := &s.line, int64(0)
 	for _, sh := range l.shares {
-		sh.idle = 0
+		sh.idle, sh.small = 0, 0
 	}
 	for _, b := range builds {
 		if b.quiet++; b.evaluation != nil && Activity(b.evaluation.activity.Load()) == AwaitingProcessor {
@@ -334,6 +339,9 @@ func (s *Shard) tickLine(builds []*build) {
 		}
 		if b.rested = min(b.rested+1, dormantTicks); b.evaluation != nil && b.evaluation.busy {
 			b.rested = max(b.rested-1-placeTicks, 0)
+		}
+		if b.share != nil && !b.large {
+			b.share.small += b.counted
 		}
 		if b.share != nil && (b.quiet >= placeTicks || b.rested >= idleTicks) {
 			idle, b.share.idle = idle+b.counted, b.share.idle+b.counted

@@ -363,3 +363,23 @@ func TestEvictedBuildsBehindAChainAreNoPressure(t *testing.T) {
 		t.Errorf("once they only wait, it is at %+v", h.Usage())
 	}
 }
+
+func TestAStreamOfSmallBuildsLeavesMemoryForTheLine(t *testing.T) {
+	for _, users := range []int{1, 100} {
+		h := newHost(t)
+		for i := range 100 {
+			record := h.accept(fmt.Sprint("small", i))
+			record.Request = &wire.BuildRequest{User: fmt.Append(nil, i%users)}
+			h.Receive(h.stream, &Orders{Assigned: []*wire.Build{record}})
+			h.walk(h.started[i], h.lineBudget()/90, 1)
+		}
+		all, walked := h.arriveAll(100, func(int) string { return "0" }), 0
+		for range 50 {
+			h.follow(1)
+			walked += h.walkAll(all, walkBytes)
+		}
+		if walked == 0 || int64(walked-1)*walkBytes > h.lineBudget()/2 || h.evictions > 0 {
+			t.Errorf("beside %d users, %d have left the line, with %d evictions", users, walked, h.evictions)
+		}
+	}
+}

@@ -118,6 +118,7 @@
 | [Builds that are accepted in an overload wait too long](../overload-waits-too-long.md) | open |
 | [Thousands of builds that waited for one step crawl behind it](../builds-behind-one-step-crawl.md) | open |
 | [Batch builds that waited for builders shut the line for urgent ones](../waiting-builds-shut-the-line.md) | Lower priorities do not count, and idle builds leave each user a share. |
+| [A stream of small builds kept a large one in line](../small-builds-starve-the-line.md) | They count for half of its memory at most. |
 | [A failed test ran again after two new epochs](../second-epoch-forgets-a-failure.md) | The builder keeps the report until the ledger has the failure for every build. |
 | [A workspace step with one attempt ran twice after a failover](../large-failure-is-overtaken.md) | The cell waits for the failure's own fact. |
 | [After a failover, a user failed for another's flood](../failover-shares-a-lack-of-room.md) | A lack of room is kept for nobody. |
