@@ -13,6 +13,13 @@
 
 Such builds take the half of the memory that is kept back. All that is due fits at once, so they do not evict each other in turn. Busy builds of one priority keep their order by age, since turns had made an overload collapse.
 
+On real schedulers, 10 of the 14 were unfinished and 4 refused before it, and none after. That also held with steps of 3 s, and with all builds `normal`. The overload of `starved_builder_overload_collapses.py` did not suffer, in one run of each:
+
+| | unfinished | steps a second | added p50; p99, s |
+| --- | --- | --- | --- |
+| before | 0 of 243 | 6,136 | 11.1; 25.0 |
+| after | 0 of 281 | 6,510 | 9.4; 24.1 |
+
 **Cost.** Such a build waits for the next tick, up to 0.1 s, or 2 s for others to count as idle. Each tick sorts the users' demands while anybody is in line.
 
 **Limit.** A build beyond its user's fair part still waits for those of its priority to end. The leader does not move it, even if another scheduler has room.
