@@ -272,6 +272,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Serious bugs](bugs.md) | Each bug that could lose data, hang a build or give a wrong answer. Reading found most of them. |
 | [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |
 | [Hard Day](hard-day.md) | Its scales are fitted by the oracle, and a slow builder is marked by its timer slack. Sixteen client machines can submit 40 builds a second. |
+| [The tests on 8 cores](eight-cores.md) | Fewer run at once, and no limit has changed. |
 | [Where Day's time goes](where-the-time-goes.md) | The limit is 0.26 s. Staging is the largest share of the rest, and packaging's is the tail. |
 | [Day on 1,000 builders](day-on-a-farm.md) | Builds end in herds, which no run on one machine had shown. With those spread, no hop dominates. |
 | [Hops that add up](hops.md) | A chain follows an inherited step into the build that started it, and slack comes off the latest loss. |

@@ -66,6 +66,7 @@ func mergeBomb(w *harness.Workspace, name string, levels, merges int) string {
 }
 
 func TestDirectoryBombsFailAlone(t *testing.T) {
+	takeAllTurns(t)
 	w, scheduler := onSmallHeap(t)
 	var ids []string
 	for i := range 4 {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/quarrylabs/quarry/test/harness"
@@ -13,8 +14,9 @@ import (
 
 func TestMain(m *testing.M) {
 	// Tests at work take turns by themselves. The other places are for those that mostly wait, which would starve
-	// each other on 8 cores if they all started their clusters at once.
-	if err := flag.Set("test.parallel", "20"); err != nil {
+	// each other on 8 cores if they all started their clusters at once. So this overrides -parallel.
+	flag.Parse()
+	if err := flag.Set("test.parallel", "14"); err != nil {
 		panic(err)
 	}
 	harness.Main(m)
@@ -38,10 +40,18 @@ var (
 // random is a script whose output differs with every run.
 const random = "head -c 16 /dev/urandom | od -An -tx1 >out"
 
-// turns bounds how many tests are at work. They mostly wait, so it is above a small machine's cores.
-var turns = make(chan struct{}, 8)
+// turns bounds how many tests are at work.
+var turns = make(chan struct{}, 6)
+
+var solitary sync.Map
+
+// takeAllTurns keeps a test from becoming parallel. It is for those whose commands need a small machine's processors.
+func takeAllTurns(t *testing.T) { solitary.Store(t, true) }
 
 func takeTurn(t *testing.T) {
+	if _, hasAll := solitary.Load(t); hasAll {
+		return
+	}
 	t.Parallel()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })

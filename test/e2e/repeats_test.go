@@ -40,6 +40,7 @@ func expectRepeats(t *testing.T, cluster *harness.Cluster, w *harness.Workspace,
 }
 
 func TestGoRepeats(t *testing.T) {
+	takeAllTurns(t)
 	testkit.Need(t, "go", "/usr/bin/gcc")
 	cluster, w := onOwn(t, small("--slots=4")...)
 	p := newGoProject(t, w)

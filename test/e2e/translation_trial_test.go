@@ -370,6 +370,7 @@ func TestAMarkCoversNoOtherTargetOfItsSource(t *testing.T) {
 }
 
 func TestTranslatedEdgesShareAReleaseThatHasNoMarks(t *testing.T) {
+	takeAllTurns(t)
 	w := release(t, `sed -n 's/Add(v /Add(w /; s/BINARY_DIR v/BINARY_DIR w/p' CMakeLists.txt >more
 		cat more >>CMakeLists.txt`)
 	w.Shell("sed -i s/QUARRY_SOURCE_ORDER/UNUSED/ p/build.json")
