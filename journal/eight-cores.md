@@ -6,8 +6,8 @@
 | --- | --- |
 | Eight packages at once, beside other work | The load reached 400, and the end-to-end tests got one core. We stopped it. |
 | The end-to-end tests, beside other work | The 80 that mostly wait started their clusters at one instant, and 15 timed out. |
-| Four packages at once, the longest first, and 20 end-to-end tests at once | About an hour, at a load of 100. Four tests timed out while they still made progress or waited for others. |
-| **The same with four tests in each package, and 14 end-to-end tests, of which six are at work.** Those four run by themselves. | Chosen. It has not been timed as a whole. |
+| Four packages at once, the longest first, and 20 end-to-end tests at once | About an hour, at a load of 100. Four tests timed out while they still made progress or waited for others, and one missed a window of 3 s. |
+| **The same with four tests in each package, and 14 end-to-end tests, of which six are at work.** Those five run by themselves. | Chosen. It has not been timed as a whole. |
 
 The small machine also showed two real bugs: [one in a client](bugs/answer-at-the-watchdogs-look.md), and [one in Go's generator](bugs/go-index-of-old-files.md). And `.ci/run` had relied on the machine for Autoconf.
 

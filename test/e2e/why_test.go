@@ -28,6 +28,7 @@ func awaitReason(t *testing.T, w *harness.Workspace, id, reason string) (found w
 }
 
 func TestWhyNamesWhatABuildWaitsFor(t *testing.T) {
+	takeAllTurns(t) // its next commands must come in the 3 s for which a slot is kept idle for the wide step
 	cluster, w := onOwn(t, small("--slots=2")...)
 	gate := harness.NewGate(t)
 	running := w.Detach("--user=ada", w.WriteRecipe("running.json", only(shell(gate.Then("touch out"), nil))))
