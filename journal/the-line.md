@@ -68,3 +68,17 @@ I logged each mailbox whose oldest item had waited 150 ms, in the first and the 
 
 So no stream grew. Wants had credit in items already, and in bytes by the leader's allowance. Each has one answer, and the credit goes back behind the answers. I therefore wrote no common type of stream, and no credit for answers.
 One thing changed: the credit no longer waits for a cell that has been silent for 0.3 s. A cell that is slow and speaks still sets the pace for all. That is what stops the line when a cell is full. Credit for each cell would need each build's unsent wants sorted by cell.
+
+## The storms, beside 0.10
+
+A quiet machine of 32 cores ran 0.10 and 0ec22b04 in turn under one driver, with `--slots 32 --seed 61129`. A time limit cut 0.10's first cold storm before its result, and four others while they cleaned up, after their gates had passed.
+
+| | 0.10 | with the line |
+| --- | --- | --- |
+| `warm-storm`, s | 26.7, on a busy host; 10.1; 8.47 | 9.74; 9.25; 9.34 |
+| its repeated evaluations | 42; 126; 0 | 109; 0; 0 |
+| `cold-storm`, s | cut; 45.9; 44.6 | 47.7; 42.1; 41.3 |
+| its repeated evaluations | cut; 191; 176 | 0; 0; 0 |
+| its largest scheduler, MiB | cut; 3,890; 3,571 | 1,864; 1,774; 1,810 |
+
+So neither storm is shown to be slower or quicker, and the cold one needs half of the memory. The 109 repeats had no fault, and were not traced.
