@@ -12,6 +12,6 @@
 
 **Many depend on an order of events.** One pass therefore proves nothing. A script runs up to four times until it shows its symptom, and its bug counts as gone only if all four pass. One that cannot judge on a machine is skipped, with its reason.
 
-That was not enough. The script of a division passed four times on CI's machine, with its bug still there, and so failed CI. Eight scripts race with an election, a division or a kill, and now say so. No number of passes proves that their bugs are gone, so they are then skipped, and whoever mends one removes it by hand. Any other failure of theirs still fails.
+That was not enough. The script of a division passed four times on CI's machine, with its bug still there, and so failed CI. No number of passes proves that its bug is gone, so it is then skipped, and whoever mends the bug removes it by hand. Any other failure of it still fails. Seven other scripts that race had this exception for a while. A second reader called it weaker, and they showed their bugs in each run, so they lost it.
 
 **Four fill a machine,** and judge by times: two overloads, the refusal of large builds of hits, and the slow readers of a cache node. Beside the rest of the suite they would disturb it, and prove nothing. They run only with `QUARRY_QUIET_MACHINE=1`.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # known-bug builder-needs-a-leader-to-return expected 12 runs
-# wins a race only by chance
 """Three voters, one scheduler without a vote, and three cells, so that each follower hosts one. Twelve long steps run, and
 slots are free. The leader is paused for 3 s, and at that moment one builder of each cell has its connections
 to the other schedulers reset once. No builder and no host of a cell stops. It is tried up to three times, since it races with the election.

@@ -1,5 +1,4 @@
 # known-bug half-upload-takes-the-share expected success
-# wins a race only by chance
 """Three cache nodes have 300 MiB each, and Ada has 5 MB there. Bob's step writes 100 MB, which is within his equal share.
 Its builder is killed when most of that has been uploaded, and the step runs again on another.
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # known-bug failover-forgets-a-servers-places expected at most 16
-# wins a race only by chance
 # 1. A build fetches 64 files from one server, each in three minutes. The farm has one cell with 64 slots.
 # 2. The leader is killed and starts again, up to eight times. What matters is whether the builders reach the next one first.
 # Right: the server never has more than 16 requests at once. "Each cell lets at most 16 fetches of one priority ask a server

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # known-bug failover-hides-a-flaky-test expected a line for the test
-# wins a race only by chance
 # 1. A build with `--keep-going` has a test that fails at once, and a step of 15 s. In between, the leader is killed, once.
 # 2. The build ends, and names the test as failed. A second build runs the same test, which passes.
 # Right: `flaky` lists the test, which has both failed and passed with one identity.

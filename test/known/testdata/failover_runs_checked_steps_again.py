@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # known-bug failover-repeats-checks runs for --check
-# wins a race only by chance
 # 1. A build of 64 steps, which take 3 to 11 s, is built, and then built again with `--check`.
 # 2. Each time, the leader is paused from the 6th second to the 9th. No builder fails.
 # Right: `--check` runs each step once more, and a failover starts no step again, as in the first build.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # known-bug flaky-counts-a-run-many-times expected 1 failed and 1 passed
-# wins a race only by chance
 # 1. Ten users' builds wait for one run of a test, which fails. The leader is killed as soon as they have ended.
 # 2. Ten more builds wait for a second run, which passes. The next leader is killed as soon as the last has ended.
 # Right: `flaky` has at most 1 failed and 1 passed run for that test, since it ran twice in all (insight.md:

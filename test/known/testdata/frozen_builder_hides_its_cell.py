@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # known-bug frozen-builder-hides-its-cell expected the quick step to run
-# wins a race only by chance
 # 1. One cell has a builder with little memory. The other has two large ones. The setting `no_builder_after` is 20 s.
 # 2. A long step that needs much memory, and whose home is the first cell, runs on a large builder. That builder is frozen.
 # 3. A scheduler is killed and started again. No command says which one hosts the first cell, so each is tried in turn.
